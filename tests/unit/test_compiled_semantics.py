@@ -89,7 +89,7 @@ def test_zeros_of_both_signs_are_one_key():
         has_key, count = -0.0 in counts, counts[values[0]]
         remaining = {abs(value): 1 for value in values}
         del remaining[values[0]]
-        return counts, indexes, has_key, count, remaining
+        return counts, indexes, has_key, count, remaining, dict(zip(values, values + 1))  # noqa: B905
 
     values = np.array([-0.0, 0.0, 1.0, -0.0])
     assert livehist.jit(count_values)(values) == count_values(values)
@@ -97,7 +97,7 @@ def test_zeros_of_both_signs_are_one_key():
 
 def test_result_with_keys_that_python_would_merge_is_refused():
     with pytest.raises(ValueError, match="keys"):
-        livehist.jit(lambda: dict([(0.0, 1), (-0.0, 2)]))()  # noqa: C406
+        livehist.jit(lambda: dict([((0.0, 1), 1), ((-0.0, 1), 2)]))()  # noqa: C406
 
 
 @pytest.mark.parametrize("decorate", [numba.njit, numba.njit(boundscheck=False), register_jitable])
@@ -106,6 +106,19 @@ def test_numba_helper_has_checked_arithmetic_and_indexes(decorate):
     assert livehist.jit(lambda values: subtract(values[0], values[1]))(np.uint64([1, 3])) == -2
     with pytest.raises(IndexError):
         livehist.jit(lambda values: get_item(values, 2))(np.arange(3)[:2])
+
+
+@pytest.mark.parametrize(
+    ("function", "argument", "error_type"),
+    [
+        (lambda lists: lists[0] is lists[0], ak.Array([[1]]), TypingError),
+        (lambda values: str(values[0]), ak.Array([1.5, None]), TypingError),
+        (lambda values: values[0], [2**53 + 1, 0.5], OverflowError),
+    ],
+)
+def test_operation_without_pythons_value_is_refused(function, argument, error_type):
+    with pytest.raises(error_type):
+        livehist.jit(function)(argument)
 
 
 def find_last_value(jets, cut):

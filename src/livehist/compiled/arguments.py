@@ -174,7 +174,10 @@ def _convert_argument(value: Any, names: frozenset[str], label: str, known: dict
     if is_correction_set(value):
         value = {key: value[key] for key in sorted(names.intersection(value))}
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):
+        integers = [item for item in value if isinstance(item, int | np.integer)]
         value = np.array(value)
+        if value.dtype.kind == "f" and any(float(item) != int(item) for item in integers):
+            raise OverflowError(f"argument {label} needs floats, which would round one of its integers")
         value.flags.writeable = False
         if value.dtype != object:
             return Argument(value, ListArgumentType(numba.from_dtype(value.dtype)))

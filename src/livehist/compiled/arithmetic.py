@@ -16,7 +16,7 @@ from numba.cpython import listobj
 from numba.np import ufunc_db
 
 from livehist.compiled.counters import find_counter_increments
-from livehist.compiled.emitter import Emitter, Operand, is_integer
+from livehist.compiled.emitter import Emitter, Operand, get_plain_type, is_integer
 from livehist.compiled.operations import COMPARISONS, find_operation
 
 # numba's versions of these functions are correct only if integer arguments are converted to this type.
@@ -73,6 +73,11 @@ def _replace_integer_powers(node: Any, type_by_name: Any) -> tuple[Any, bool]:
     return (np.power if node[0] is operator.pow and all(are_integers) else node[0], children), all(are_integers)
 
 
+def _build_dict(pairs: Any) -> Any:
+    """`dict(pairs)`, with 0.0 for the key -0.0."""
+    return {(key or key - key): value for key, value in pairs}
+
+
 class _ContextProxy:
     def __init__(self, context: Any) -> None:
         self._context = context
@@ -91,7 +96,7 @@ class CheckedTypingContext(_ContextProxy):
             arguments = tuple(_ARGUMENT_TYPES[key] if is_integer(item) else item for item in arguments)
         elif key is operator.contains and _is_searched_as_signed(*arguments):
             arguments = arguments[0], types.int64
-        elif key in (str, repr) and any(isinstance(item, types.Float) for item in arguments):
+        elif key in (str, repr) and any(isinstance(get_plain_type(item), types.Float) for item in arguments):
             raise errors.TypingError("numba cannot convert a float to a string; convert it to int first")
         elif key in utils.INPLACE_BINOPS_TO_OPERATORS.values() and _is_truncated_in_place(key, *arguments):
             raise errors.TypingError("an in-place operation would store floats in an array of integers")
@@ -209,6 +214,10 @@ class CheckedLower(lowering.Lower):
         function, operands = self._load_call(expression)
         if id(expression) in self._counter_increments:
             return self.builder.add(*(self.context.cast(self.builder, *operand, types.int64) for operand in operands))
+        is_dict_call = getattr(function, "typing_key", None) is dict and len(operands) == 1
+        if is_dict_call and operands[0].type != result_type and isinstance(result_type.key_type, types.Float):
+            ((pairs, pairs_type),) = operands
+            return self._unchecked_context.compile_internal(self.builder, _build_dict, result_type(pairs_type), [pairs])
         if (operation := find_operation(function, [operand.type for operand in operands])) is None:
             self._check_container_operands(function, operands, result_type)
             result = super().lower_expr(result_type, expression)

@@ -8,7 +8,7 @@ from numba.core import cgutils, errors, types
 from numba.cpython.builtins import generic_is
 from numba.extending import lower_builtin, overload
 
-from livehist.compiled.array_types import RecordType
+from livehist.compiled.array_types import ListType, RecordType
 from livehist.compiled.emitter import Operand, get_plain_type
 
 
@@ -18,10 +18,12 @@ def _are_records_of_one_array(*value_types: Any) -> bool:
 
 
 def check_record_identity(function: Any, argument_types: Any) -> None:
-    """Refuse `is` between records of two arrays, unless they are collections of different branches."""
+    """Refuse `is` between lists, and between records of two arrays, unless they are collections of different branches."""
     if getattr(function, "typing_key", function) not in (operator.is_, operator.is_not):
         return
     left, right = map(get_plain_type, argument_types)
+    if isinstance(left, ListType) and isinstance(right, ListType):
+        raise errors.TypingError("`is` cannot tell whether two lists of an array are the same; compare their records")
     if isinstance(left, RecordType) and isinstance(right, RecordType) and left != right:
         prefixes = {left.node.prefix, right.node.prefix}
         if "" in prefixes or len(prefixes) == 1:
