@@ -66,8 +66,18 @@ def test_each_file_counts_once_at_any_chunk_size(client, directory, chunk_size):
 @pytest.mark.parametrize("limits", [{"sample": 0.2}, {"fraction": 0.2}])
 def test_sum_follows_the_coverage(client, limits):
     view = client.submit(sum_weights, "skim", chunk_size=37, empty_files=True, **limits).result()
-    assert (view.outputs["x"], view.outputs["sumw"]) == (200, pytest.approx(400))
-    assert view.scaled_outputs["sumw"] == pytest.approx(2000)
+    assert (view.outputs["x"], view.outputs["sumw"]) == (200, pytest.approx(TOTAL_WEIGHT / 5))
+    assert view.scaled_outputs["sumw"] == pytest.approx(TOTAL_WEIGHT)
+
+
+@pytest.mark.parametrize("limits", [{"sample": 0.05}, {"fraction": 0.3}, {"max_events": 1}])
+def test_empty_files_count_in_proportion(tmp_path, limits):
+    for index, entry_count in enumerate([100, 0, 0, 0, 0]):
+        write_skim(tmp_path / f"{index}.root", entry_count, [1000.0])
+    outputs = livehist.run_local(
+        sum_weights, tmp_path / "*.root", empty_files=True, allow_duplicates=True, **limits
+    ).outputs
+    assert outputs["sumw"] == pytest.approx(50 * outputs["x"])
 
 
 def test_query_is_incomplete_until_an_empty_file_is_read(client, directory):

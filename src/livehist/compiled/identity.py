@@ -18,7 +18,7 @@ def _are_records_of_one_array(*value_types: Any) -> bool:
 
 
 def check_record_identity(function: Any, argument_types: Any) -> None:
-    """Refuse `is` between lists, and between records of two arrays, unless they are collections of different branches."""
+    """Refuse `is` between lists, and between records of two arrays other than collections of branches."""
     if getattr(function, "typing_key", function) not in (operator.is_, operator.is_not):
         return
     left, right = map(get_plain_type, argument_types)

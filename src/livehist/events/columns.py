@@ -50,7 +50,7 @@ class ChunkColumns:
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None
-        self.omits_empty_files = False  # See `Chunk`.
+        self.omits_empty_files, self.empty_file_share = False, 1.0  # See `Chunk`.
         self._fetcher = fetcher
         self._used_names = used_names
         spans = cache.select_spans(file)

@@ -77,6 +77,9 @@ def sum_runs(events: Any, branch: str = "genEventSumw", *, weight: str | None = 
     totals = _sum_product(columns, tree, branch, *filter(None, [weight]))
     if not totals.size:
         return None
-    extent = columns.start, columns.stop, columns.file.entry_count
+    entry_count = columns.file.entry_count
+    extent = (
+        (columns.start, columns.stop, entry_count) if entry_count else (0, *columns.empty_file_share.as_integer_ratio())
+    )
     shares = [compute_share(total, *extent) for total in totals.ravel().tolist()]
     return np.array(shares, totals.dtype).reshape(totals.shape) if totals.ndim else shares[0]

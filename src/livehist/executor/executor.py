@@ -231,7 +231,7 @@ class Executor:
             )
         except ReadError as error:
             raise _UnreadableChunkError(error) from None
-        columns.omits_empty_files = part.omits_empty_files
+        columns.omits_empty_files, columns.empty_file_share = part.omits_empty_files, part.empty_file_share
         try:
             yield columns
         finally:

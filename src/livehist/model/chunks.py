@@ -37,7 +37,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     `index` is the chunk's bit in a coverage bitmap; ascending indexes visit the files in shuffled order.
     `rank` is its position in the sequential order (data set, logical name, entry). A chunk that `has_moments`
     also contributes to the errors of scaled views. With `omits_empty_files`, its data set has files without entries,
-    and the query lacks the option `empty_files`.
+    and the query lacks the option `empty_files`. The chunk of such a file stands for `empty_file_share` of it.
     """
 
     index: int
@@ -49,6 +49,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     has_moments: bool = False
     omits_empty_files: bool = False
     partition_types: PartitionTypes = PartitionTypes()
+    empty_file_share: float = 1.0
 
     def list_entries(self) -> range | BitMap:
         """Return the entries of the chunk's events."""
@@ -185,6 +186,8 @@ class ChunkPlan:
         self._files: list[FileRecord] = []
         self._datasets: list[str] = []  # One per file.
         self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
+        self._version = version
+        self._empty_file_shares: dict[str, float] = {}
         self._datasets_with_omissions: set[str] = set()
         rows_by_dataset = [np.empty((0, 4), np.int64)]
         for name in self._dataset_names:
@@ -229,7 +232,8 @@ class ChunkPlan:
         ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
         omissions = map(self._datasets_with_omissions.__contains__, datasets)
         types = map(self._partition_types.__getitem__, datasets)
-        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types))
+        shares = map(self._empty_file_shares.get, datasets, itertools.repeat(1.0))
+        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares))
 
     def list_event_counts(self, coverage: BitMap) -> tuple[Integers, Integers]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
@@ -265,6 +269,10 @@ class ChunkPlan:
         files_without_entries = [file for file in all_files if not file.entry_count]
         if files_without_entries and empty_files:
             selected_fraction = rows[:, 3].sum() / self.dataset_sizes[name] if len(rows) else 1.0
+            if self._version > 2:  # The number of files is rounded up, and their shares are reduced to match.
+                exact_count = float(selected_fraction * len(files_without_entries))
+                self._empty_file_shares[name] = exact_count / math.ceil(exact_count)
+                selected_fraction = math.ceil(exact_count) / len(files_without_entries)
             added_files = _sample_files(files_without_entries, selected_fraction)
             added_rows = np.outer(len(files) + np.arange(len(added_files)), [1, 0, 0, 0])
             rows, files = np.concatenate([rows, added_rows]), files + added_files
