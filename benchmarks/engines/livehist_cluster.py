@@ -22,7 +22,9 @@ class Engine:
             node_settings={"worker": {"column_cache_bytes": 0}},  # Like its peers, every run decompresses.
         )
         self._client = stack.enter_context(cluster).connect()
-        self.registration_seconds, _ = time_call(self._client.register_dataset, "data1", task.file_names)
+        self.registration_seconds, _ = time_call(
+            self._client.register_dataset, "data1", task.file_names, wait_for_hashes=False
+        )
         for count in set(task.pass_count_by_query.values()):
             names = (task.file_names + task.link_names)[: count * len(task.file_names)]
             self._client.register_dataset(f"data{count}", names, allow_duplicates=True)

@@ -31,7 +31,11 @@ def cluster(directory, server):
     sites = {name: directory / name for name in ("east", "west")}
     for path in sites.values():
         path.mkdir()
-    with livehist.LocalCluster(sites, workers_per_site=1, wan_rtt_ms=0, state_directory=directory / "state") as cluster:
+    # A column that a timed comparison has chosen to transcode would serve the registered content of an edited file.
+    settings = {"worker": {"column_cache_bytes": 0}}
+    with livehist.LocalCluster(
+        sites, workers_per_site=1, wan_rtt_ms=0, state_directory=directory / "state", node_settings=settings
+    ) as cluster:
         yield cluster
 
 
@@ -55,10 +59,11 @@ def restart_master(cluster):
 def test_files_are_queried_at_once_and_hashed_later_by_another_leader(directory, server, cluster, client):
     local_path, edited_path = (write_large_file(directory / "east" / name) for name in ("late.root", "edited.root"))
     remote_path = write_large_file(server.directory / "late.root")
-    client.register_dataset("edited", "edited.root")
+    client.register_dataset("edited", "edited.root", wait_for_hashes=False)
     edit_in_place(edited_path)
     server.response_sizes.clear()
-    assert client.register_dataset("late", ["late.root", f"{server.url}/late.root"]).unhashed_file_count == 2
+    info = client.register_dataset("late", ["late.root", f"{server.url}/late.root"], wait_for_hashes=False)
+    assert info.unhashed_file_count == 2
     assert sum(server.response_sizes) < 2_000_000
     assert compute_sums(client, "late") == {"late": 2 * VALUES.sum()}
     restart_master(cluster)
@@ -73,7 +78,16 @@ def test_files_are_queried_at_once_and_hashed_later_by_another_leader(directory,
             compute_sums(client, dataset)
         assert [item.file for item in error.value.view.missing] == [name]
         assert len(client.verify_dataset(dataset)) == 1
-    assert client.register_dataset("edited", f"{server.url}/late.root", wait_for_hashes=True).unhashed_file_count == 0
+    assert client.register_dataset("edited", f"{server.url}/late.root").unhashed_file_count == 0
+
+
+def test_registration_and_refresh_hash_every_file_by_default(directory, client):
+    path = write_large_file(directory / "east/hashed/a.root")
+    assert client.register_dataset("hashed", "hashed/*.root").unhashed_file_count == 0
+    write_wide_file(path.with_name("b.root"))
+    assert client.refresh_dataset("hashed").unhashed_file_count == 0
+    path.chmod(path.stat().st_mode)
+    assert compute_sums(client, "hashed") == {"hashed": VALUES.sum() + 45}
 
 
 def test_index_is_built_and_stored_at_its_first_use(directory, client):
@@ -99,7 +113,7 @@ def test_replicas_are_compared_in_full_and_replace_each_other(directory, client)
 @pytest.mark.parametrize(("site", "other_site"), [("east", "west"), ("west", "east")])
 def test_friend_of_an_unhashed_file_survives_its_replication(directory, client, site, other_site):
     path = write_large_file(directory / site / f"from_{site}.root")
-    assert client.register_dataset(site, path.name).unhashed_file_count == 1
+    assert client.register_dataset(site, path.name, wait_for_hashes=False).unhashed_file_count == 1
     client.submit(lambda events: livehist.Friend({"y": events.x}, "copy"), site).result(timeout=120)
     shutil.copy(path, directory / other_site)
     client.refresh_dataset(site)

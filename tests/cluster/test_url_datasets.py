@@ -132,7 +132,7 @@ def test_refresh_does_not_trust_a_weak_validator(server, cluster, monkeypatch, n
     add_headers(server, monkeypatch, headers)
     path, client = write_file(server.directory / name, unused_count=5), cluster.connect()
     url = f"{server.url}/{name}"
-    assert client.register_dataset("weak", url).unhashed_file_count == 1
+    assert client.register_dataset("weak", url, wait_for_hashes=False).unhashed_file_count == 1
     client.submit(lambda events: livehist.Friend({"y": events.x}, "copy", replace=True), "weak").result(timeout=120)
     client.register_dataset("weak", url, wait_for_hashes=True)
     assert compute_sum(client, "weak") == VALUES.sum()

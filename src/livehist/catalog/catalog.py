@@ -461,7 +461,7 @@ class Catalog:
         patterns = await run_gil_bound(_decode_patterns, payload)
         previous = self._entries.find_public_entry(name)
         previous_files = [] if previous is None else await self._load_previous_files(previous, patterns)
-        depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.REFRESH if expected else ScanDepth.HEADER
+        depth = ScanDepth.CONTENT if message.wait_for_hashes else ScanDepth.REFRESH
         with self.url_indexes.open_cache(previous.index_table_blob if previous else "", previous_files) as url_cache:
             files = await find_files_with_friends(
                 patterns,
@@ -525,7 +525,7 @@ class Catalog:
             raise InvalidRequestError(
                 f"data set {request.name!r} was made by a query, so it has no patterns to refresh"
             )
-        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates)
+        message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request.wait_for_hashes)
         patterns = await self._blobs.get(entry.patterns_blob)
         return await self._register_dataset(
             message, patterns, user, request_number, entry, scan, commit, request.allow_missing

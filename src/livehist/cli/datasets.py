@@ -21,6 +21,10 @@ if TYPE_CHECKING:
 
 dataset_app = typer.Typer(no_args_is_help=True, help="Register and inspect data sets.")
 
+_WaitForHashes = Annotated[
+    bool, Option(help="Hash every file now. Otherwise queries read large ones unchecked until a background scan ends.")
+]
+
 
 @contextlib.contextmanager
 def _show_scan_progress() -> Iterator[Callable[[int, int], None]]:
@@ -67,9 +71,7 @@ def register_dataset(
     allow_duplicates: Annotated[
         bool, Option("--allow-duplicates", help="Count a file that was copied under a second name twice.")
     ] = False,
-    wait_for_hashes: Annotated[
-        bool, Option("--wait-for-hashes", help="Hash every file now, rather than large ones in the background.")
-    ] = False,
+    wait_for_hashes: _WaitForHashes = True,
 ) -> None:
     """Find files and their replicas at every site, and store them as a data set."""
     from livehist.catalog.file_lists import parse_dataset, parse_fileset
@@ -109,10 +111,13 @@ def refresh_dataset(
     allow_missing: Annotated[
         bool, Option("--allow-missing", help="Drop the files of directories that are now empty or absent.")
     ] = False,
+    wait_for_hashes: _WaitForHashes = True,
 ) -> None:
     """Repeat a registration, to take in added, changed and removed files."""
     with _show_scan_progress() as report_progress:
-        info = client.refresh_dataset(name, allow_missing=allow_missing, report_progress=report_progress)
+        info = client.refresh_dataset(
+            name, allow_missing=allow_missing, wait_for_hashes=wait_for_hashes, report_progress=report_progress
+        )
     print_line(f"Refreshed {summarize_dataset(info)}")
 
 

@@ -135,7 +135,7 @@ class Client:
         metadata: Mapping[str, Any] | None = None,
         allow_duplicates: bool = False,
         friends: Mapping[str, Any] | None = None,
-        wait_for_hashes: bool = False,
+        wait_for_hashes: bool = True,
         report_progress: ReportProgress | None = None,
     ) -> DatasetInfo:
         """Scan the storage roots and store the matching files as data set `name`, replacing any of that name.
@@ -143,7 +143,7 @@ class Client:
         `patterns` is a glob, path or URL; a list of them; {path: tree}; the path of a text file list; or a coffea
         fileset or the path of its JSON file. `report_progress` receives (replicas scanned, total replicas).
         `friends` is {name: patterns} of files that have further branches for the same events.
-        With `wait_for_hashes`, no file is left to be hashed in the background.
+        Without `wait_for_hashes`, large files are hashed in the background, and queries read them unchecked until then.
         """
         specification = parse_dataset(name, patterns, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
@@ -153,13 +153,20 @@ class Client:
         return _list_dataset_infos(response)[0]
 
     def refresh_dataset(
-        self, name: str, *, allow_missing: bool = False, report_progress: ReportProgress | None = None
+        self,
+        name: str,
+        *,
+        allow_missing: bool = False,
+        wait_for_hashes: bool = True,
+        report_progress: ReportProgress | None = None,
     ) -> DatasetInfo:
         """Register `name` again with its original patterns, to take in added, changed and removed files.
 
         Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
         """
-        response = self._run_scan(messages.RefreshDataset(name, bool(allow_missing)), [], report_progress)
+        response = self._run_scan(
+            messages.RefreshDataset(name, bool(allow_missing), bool(wait_for_hashes)), [], report_progress
+        )
         return _list_dataset_infos(response)[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:

@@ -1,15 +1,20 @@
 """Reader processes, which read paths and URLs and transcode block ranges for their daemon.
 
-They have the node's storage credentials and run no user code. Each call has a socket and a thread of its own.
+They run no user code, and have the node's storage credentials unless they are confined. Each call has a socket and a
+thread of its own.
 """
 
+import functools
 import gc
+import json
 import os
 import select
+import signal
 import socket
 import sys
 import threading
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -24,12 +29,16 @@ from livehist.events.sources import FileSource, open_source
 from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
+from livehist.system import isolation
+from livehist.system.access_rules import Rules
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
+from livehist.system.linux import set_parent_death_signal
 from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0
+CONFINEMENT_VARIABLE = "LIVEHIST_READER_CONFINEMENT"  # In JSON: the hidden paths, and the readable paths.
 
 
 class OpenFile(Struct, frozen=True, array_like=True):
@@ -109,12 +118,22 @@ def _serve_daemon(connection: socket.socket) -> None:
             return
 
 
+def _serve_confined(mechanisms: list[str], connection: socket.socket) -> None:
+    parent_pid, (hidden_paths, readable_paths) = os.getppid(), json.loads(os.environ[CONFINEMENT_VARIABLE])
+    isolation.isolate_process(mechanisms, Rules(hidden_paths, readable_paths, []))
+    set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
+    _serve_daemon(connection)
+
+
 def main() -> None:
+    serve_connection: Callable[[socket.socket], None] = _serve_daemon
+    if CONFINEMENT_VARIABLE in os.environ:
+        serve_connection = functools.partial(_serve_confined, isolation.list_available_mechanisms())
     os.nice(NICE_INCREMENT)
     with suppress(LivehistError):  # XRootD is imported after the fork, since its client starts threads.
         get_backend("https://")
     gc.freeze()
-    ForkServer(socket.socket(fileno=sys.stdin.fileno()), _serve_daemon, lambda _: b"").serve_requests()
+    ForkServer(socket.socket(fileno=sys.stdin.fileno()), serve_connection, lambda _: b"").serve_requests()
 
 
 if __name__ == "__main__":

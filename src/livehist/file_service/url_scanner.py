@@ -2,13 +2,12 @@
 
 Any user can name such a URL and choose its content, and uproot generates and runs code from a file's class
 descriptions. So each request gets new processes that are confined like executors: the scan can do only what that
-user's analysis could do. It reads through a `url_reader` process, which alone has the node's storage credentials.
+user's analysis could do, and has none of the node's storage credentials.
 """
 
 import asyncio
 import contextlib
 import enum
-import socket
 from collections.abc import AsyncIterator, Iterator, Sequence
 from weakref import WeakValueDictionary
 
@@ -28,9 +27,10 @@ from livehist.file_service.scanner_pool import (
     encode_line,
 )
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
-from livehist.system.access_rules import list_credential_paths, list_home_directories
+from livehist.system.anonymous_access import get_connection_variables, list_account_paths, list_authority_paths
 
 FORK_SERVER_IDLE_TIMEOUT = 300.0
+MAX_HASHING_THREAD_COUNT = 4
 SHARE_COUNT = 4  # The scans of one user, or of one server, get one share of the processes.
 
 
@@ -49,19 +49,15 @@ class UrlScan(Struct):
     readable_paths: Sequence[str]
     tasks: Sequence[ListTask | DescribeTask]
     requires_isolation: bool
+    thread_count: int
 
 
 def _choose_thread_count(tasks: Sequence[ListTask | DescribeTask]) -> int:
     """Hashing a large file is limited by bandwidth, and buffers tens of megabytes."""
-    is_metadata_scan = isinstance(tasks[0], DescribeTask) and tasks[0].depth < ScanDepth.CONTENT
-    return min(len(tasks), MAX_CONCURRENT_URL_SCANS) if is_metadata_scan else 1
-
-
-def _fork_child(client: ForkClient, sockets: Sequence[socket.socket]) -> socket.socket:
-    connection, _ = client.fork_child()
-    with contextlib.suppress(ConnectionError):  # The scan then ends as after a crash.
-        socket.send_fds(connection, [b"\0"], [item.fileno() for item in sockets])
-    return connection
+    if isinstance(tasks[0], ListTask) or tasks[0].depth is ScanDepth.BACKGROUND_CONTENT:
+        return 1
+    is_metadata_scan = tasks[0].depth < ScanDepth.CONTENT
+    return min(len(tasks), MAX_CONCURRENT_URL_SCANS if is_metadata_scan else MAX_HASHING_THREAD_COUNT)
 
 
 class UrlScanner:
@@ -74,15 +70,16 @@ class UrlScanner:
         self._process_count = process_count
         self._slots = ScannerSlots(SHARE_COUNT * process_count)
         self._shares: WeakValueDictionary[tuple[str, str], ScannerSlots] = WeakValueDictionary()
-        self._hidden_paths = [*hidden_paths, *list_home_directories(), *list_credential_paths()]
-        self._readable_paths = readable_paths
-        self._readers = ForkClient("livehist.file_service.url_reader")
-        self._scanners = ForkClient("livehist.file_service.url_scanner_process", build_template_environment)
+        self._hidden_paths = [*hidden_paths, *list_account_paths()]
+        self._readable_paths = [*readable_paths, *list_authority_paths()]
+        self._scanners = ForkClient(
+            "livehist.file_service.url_scanner_process",
+            lambda: build_template_environment() | get_connection_variables(),
+        )
         self._running_count = 0
         self._idle_timer: asyncio.TimerHandle | None = None
 
     def stop_fork_servers(self) -> None:
-        self._readers.stop_server()
         self._scanners.stop_server()
 
     async def run_tasks(self, tasks: Sequence[ListTask | DescribeTask], user: str = "") -> list[TaskResult]:
@@ -129,15 +126,13 @@ class UrlScanner:
     async def _run_process(
         self, tasks: Sequence[ListTask | DescribeTask], thread_count: int, processes: contextlib.ExitStack
     ) -> list[TaskResult]:
-        with contextlib.ExitStack() as sockets:
-            pairs = [[sockets.enter_context(end) for end in socket.socketpair()] for _ in range(thread_count)]
-            scanner_sockets, reader_sockets = zip(*pairs, strict=True)
-            processes.enter_context(_fork_child(self._readers, reader_sockets))
-            connection = _fork_child(self._scanners, scanner_sockets)
+        connection, _ = self._scanners.fork_child()
         lines, writer = await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES)
         processes.callback(writer.transport.abort)
         requires_isolation = self._policy is not UrlPolicy.ALLOW
-        writer.write(encode_line(UrlScan(self._hidden_paths, self._readable_paths, tasks, requires_isolation)))
+        writer.write(
+            encode_line(UrlScan(self._hidden_paths, self._readable_paths, tasks, requires_isolation, thread_count))
+        )
         results = []
         try:
             for _ in tasks:

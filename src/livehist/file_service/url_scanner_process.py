@@ -10,10 +10,9 @@ from typing import Any
 
 import msgspec
 
-from livehist.events.backends.interface import set_url_backend
+from livehist.events.backends.interface import get_backend
 from livehist.file_service.scanner import run_fork_server, run_task
 from livehist.file_service.scanner_pool import TaskResult, encode_line
-from livehist.file_service.url_reader import ReaderBackend, receive_descriptors
 from livehist.file_service.url_scanner import UrlScan
 from livehist.system import isolation
 from livehist.system.access_rules import Rules
@@ -25,17 +24,17 @@ _REFUSAL = TaskResult(
 
 
 def _serve_scan(mechanisms: list[str], connection: socket.socket) -> None:
-    parent_pid, descriptors = os.getppid(), receive_descriptors(connection)
+    parent_pid = os.getppid()
     scan = msgspec.json.decode(connection.makefile("rb").readline(), type=UrlScan)
     isolation.isolate_process(mechanisms, Rules(scan.hidden_paths, scan.readable_paths, []))
     set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
-    set_url_backend(ReaderBackend(descriptors))
     is_refused = scan.requires_isolation and not mechanisms
     # A pool of one thread would start a task before the previous result is sent, and a crash would then fail that one.
-    map_tasks: Callable[..., Any] = ThreadPoolExecutor(len(descriptors)).map if len(descriptors) > 1 else map
+    map_tasks: Callable[..., Any] = ThreadPoolExecutor(scan.thread_count).map if scan.thread_count > 1 else map
     for result in map_tasks(lambda task: _REFUSAL if is_refused else run_task(task), scan.tasks):
         connection.sendall(encode_line(result))
 
 
 if __name__ == "__main__":
+    get_backend("https://")  # XRootD is imported after the fork, since its client starts threads.
     run_fork_server(functools.partial(_serve_scan, isolation.list_available_mechanisms()))

@@ -18,11 +18,11 @@ class ScanDepth(enum.IntEnum):
     """How much of a file a scan must read. A small file, or one that its stamp cannot identify, is always hashed."""
 
     HEADER = 0  # What a `FileRecord` needs. A large basket index under a storage root is left for its first use.
-    REFRESH = 1  # `REPEATED_CONTENT` if the file's stamp is a weak HTTP validator, and otherwise `HEADER`.
+    REFRESH = 1  # The same, but every byte of a known file whose stamp may hide a modification.
     INDEX = 2
-    CONTENT = 3  # Every byte, unless the file has been hashed at its current stamp.
-    BACKGROUND_CONTENT = 4  # The same, one file at a time per node, at the lowest priority.
-    REPEATED_CONTENT = 5  # Every byte in any case.
+    CONTENT = 3  # Every byte, unless the file has been hashed at its current stamp and `REFRESH` trusts that.
+    BACKGROUND_CONTENT = 4  # Every byte of an unhashed file, one file at a time per node, at the lowest priority.
+    REPEATED_CONTENT = 5  # Every byte in any case. It never replaces a stored hash.
 
 
 class ListFiles(Message):

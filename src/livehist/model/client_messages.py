@@ -52,6 +52,7 @@ class RefreshDataset(Mutation):
 
     name: str
     allow_missing: bool = False
+    wait_for_hashes: bool = False
 
 
 class DeleteDataset(Mutation):

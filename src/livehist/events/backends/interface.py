@@ -58,18 +58,7 @@ class Backend(Protocol):
         """Return the directory's entries, or none if it does not exist. Only a redirector needs the count."""
 
 
-_url_backend: Backend | None = None
-
-
-def set_url_backend(backend: Backend) -> None:
-    """Access every URL through `backend`, in a process that has no storage credentials."""
-    global _url_backend
-    _url_backend = backend
-
-
 def get_backend(location: str) -> Backend:
-    if _url_backend is not None and is_url(location):
-        return _url_backend
     module_name = _MODULE_BY_SCHEME.get(location.partition("://")[0]) if is_url(location) else "local"
     if module_name is None:
         raise InvalidRequestError(

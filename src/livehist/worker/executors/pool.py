@@ -101,7 +101,15 @@ class ExecutorPool:
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
-        self._reads = ReadService(self._roots, network, fetch_artifacts, slot_count, column_cache, request_index)
+        self._reads = ReadService(
+            self._roots,
+            network,
+            fetch_artifacts,
+            slot_count,
+            column_cache,
+            request_index,
+            list(map(os.path.abspath, hidden_paths)),
+        )
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
         code_root = Path(scratch_directory).resolve() / "code"

@@ -1,6 +1,7 @@
 """The daemon's handles on the processes of `executor.file_reader`."""
 
 import asyncio
+import json
 import os
 import socket
 import sys
@@ -10,15 +11,25 @@ from dataclasses import dataclass
 
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import split_content
+from livehist.executor.environment import build_template_environment
+from livehist.executor.file_reader import CONFINEMENT_VARIABLE
 from livehist.executor.protocol import ReadReply
 from livehist.file_service.fork_client import ForkClient
 from livehist.model.codec import Buffer
+from livehist.system.anonymous_access import get_connection_variables, list_account_paths, list_authority_paths
 from livehist.system.channel import AsyncChannel
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
 # Otherwise the LZMA dictionary of each basket and the buffers of each call are mapped and faulted in anew.
 _READER_ENVIRONMENT = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(128 << 20)}
+
+
+def _build_environment(hidden_paths: Sequence[str]) -> dict[str, str]:
+    if not hidden_paths:
+        return os.environ | _READER_ENVIRONMENT
+    confinement = {CONFINEMENT_VARIABLE: json.dumps([[*hidden_paths, *list_account_paths()], list_authority_paths()])}
+    return build_template_environment() | get_connection_variables() | confinement | _READER_ENVIRONMENT
 
 
 @dataclass
@@ -33,11 +44,14 @@ class _Reader:
 
 
 class ReaderPool:
-    """Up to `process_count` reader processes, forked on demand from a server that holds their imports."""
+    """Up to `process_count` reader processes, forked on demand from a server that holds their imports.
 
-    def __init__(self, process_count: int) -> None:
+    With `hidden_paths`, they are confined and have no storage credentials.
+    """
+
+    def __init__(self, process_count: int, hidden_paths: Sequence[str] = ()) -> None:
         self._readers = [_Reader() for _ in range(process_count)]
-        self.fork_client = ForkClient("livehist.executor.file_reader", lambda: os.environ | _READER_ENVIRONMENT)
+        self.fork_client = ForkClient("livehist.executor.file_reader", lambda: _build_environment(hidden_paths))
 
     def close(self) -> None:
         for reader in self._readers:

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -85,6 +85,7 @@ class ReadService:
         slot_count: int,
         cache: ColumnCache | None,
         request_index: RequestIndex | None = None,
+        hidden_paths: Sequence[str] = (),
     ) -> None:
         self.predictor = ColumnPredictor()
         self.idle_queue = IdleQueue(slot_count)
@@ -94,6 +95,8 @@ class ReadService:
         self._fetch_artifacts = fetch_artifacts
         self._cache = cache or ColumnCache(slot_count)
         self._readers = ReaderPool(slot_count)
+        # For URLs under no storage root. `run_local` hides nothing, and reads them with its user's credentials.
+        self._url_readers = ReaderPool(slot_count, hidden_paths) if hidden_paths else self._readers
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
         self._max_calls_per_root = MAX_CALLS_PER_SLOT_AND_ROOT * slot_count
         self._call_limits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()  # By storage root.
@@ -114,6 +117,7 @@ class ReadService:
         await asyncio.gather(*(task for task in self._prefetches.values() if task.cancel()), return_exceptions=True)
         await self.idle_queue.close()
         self._readers.close()
+        self._url_readers.close()
 
     def locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
         """Return the path or URL of the chunk's first replica, or None if one of `servers` serves it."""
@@ -205,8 +209,9 @@ class ReadService:
             request_index = None
             if self._request_index and (root := self._roots.get(chunk.file.replicas[0])):
                 request_index = functools.partial(self._request_index, root, chunk.file)
+            readers = self._url_readers if is_url(chunk.file.replicas[0]) else self._readers
             return LocatedReplica(
-                OpenFile(job.id, location, chunk.file), self._readers, self._fetch_artifacts, request_index, cached_file
+                OpenFile(job.id, location, chunk.file), readers, self._fetch_artifacts, request_index, cached_file
             )
         assert self._network is not None
         address = servers[chunk.file.replicas[0]]
