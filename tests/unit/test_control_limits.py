@@ -17,6 +17,7 @@ from livehist.model.files import FileRecord, FriendPart
 from livehist.model.queries import ChunkFailure, FailureKind, LogRecord, Status, Usage
 from tests.unit.scheduling_fakes import FakeChild, build_job
 from tests.unit.test_master_machine import start_job
+from tests.unit.test_submaster_machine import grant_chunks, start_site
 
 ENTRY_COUNT = 2_000_000
 FILE = FileRecord("0.root", "Events", 1, ENTRY_COUNT, b"0", tuple(range(0, ENTRY_COUNT + 1, 1000)), ("a",))
@@ -52,6 +53,17 @@ def test_chunks_with_dense_entries_are_granted_in_several_directives(monkeypatch
     for _ in plan.all_chunks:
         site.send_report(JobReport(site.assigned.copy(), backlog=Backlog()), now=0.1)
     assert site.assigned == plan.all_chunks
+
+
+def test_packet_omits_a_chunk_that_an_earlier_part_has_returned_to_the_leader():
+    machine, [worker] = start_site("a")
+    spec, plan = build_job("aa")
+    machine.packetizer.lease_deadline = 0.0
+    job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
+    job.non_local, job.returning = BitMap([1]), BitMap([1])
+    machine.packetizer.lease_deadline = 1.0
+    worker.send_report(None, now=0.1)
+    assert (worker.assigned, machine.uplink.build_report({}, 0, 0.1).job_events) == (BitMap([0]), [])
 
 
 def test_oversized_chunk_fails_its_query(monkeypatch):

@@ -117,6 +117,15 @@ def test_reasons_of_many_missing_chunks_take_bounded_work(monkeypatch):
     assert sum(counts) <= 10
 
 
+@pytest.mark.parametrize("is_changing_sites", [True, False])
+def test_no_chunk_is_missing_while_all_workers_change_sites(is_changing_sites):
+    cluster = ScriptedCluster([["root"]], {"a": (0, ["root"])})
+    capacity = Capacity("a", {"a0": 0}, {"root": ["a"]}, is_changing_sites=is_changing_sites)
+    cluster.sites["a"].uplink.set_capacity(capacity)
+    cluster.run_until(3 * TIMEOUT_SECONDS, lambda *_: "queued")
+    assert bool(cluster.ends) != is_changing_sites
+
+
 def test_no_chunk_is_missing_while_another_master_may_reach_its_site():
     cluster = ScriptedCluster([["lost"]], {"a": (1, [])})
     cluster.machine.may_time_out = False

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from livehist.control.commands import Send
 from livehist.control.job_errors import describe_job_error
-from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS, Child, Parent
+from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
@@ -319,11 +319,10 @@ class MasterMachine(Parent[ClusterJob]):
         ledger, availability = job.ledger, job.availability
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
-        if not availability.local_by_site and any(site.report.busy_slot_count for site in self.children.values()):
-            availability.blocked_since = now  # Workers offer no slots while they finish their runs to change sites.
+        if not availability.local_by_site and any(site.capacity.is_changing_sites for site in self.children.values()):
+            availability.blocked_since = now
+            return
         timeout = job.spec.options.unavailable_timeout if self.may_time_out and job.may_time_out(now) else math.inf
-        if not availability.local_by_site and any(site.capacity.slots_by_worker for site in self.children.values()):
-            timeout = max(timeout, DRAIN_TIMEOUT_SECONDS + SILENCE_TIMEOUT_SECONDS)  # They also deliver their outputs.
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 

@@ -256,6 +256,7 @@ class Packetizer(OutputCollector):
 
     def _send_packet(self, worker: Child, job: SiteJob, indexes: Sequence[int], is_speculative: bool = False) -> None:
         """Chunks beyond the worker's budget stay pending, and are offered again after the job's next plan."""
+        indexes = [index for index in indexes if index in job.chunks]  # An earlier packet may have returned some.
         if worker.budget.is_exhausted:
             return
         selected = worker.budget.select_chunks(self._sequence, indexes, job.list_chunks)

@@ -203,7 +203,8 @@ class WorkerMachine:
 
     def _publish_capacity(self) -> None:
         has_slots = self._drain_deadline == math.inf and not self._is_disk_hung
-        idle_capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0})
+        is_changing = self._drain_deadline < math.inf
+        idle_capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0}, is_changing_sites=is_changing)
         self.uplink.set_capacity(self._capacity if has_slots else idle_capacity)
         self._is_report_due = True
 
