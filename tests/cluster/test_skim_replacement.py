@@ -132,3 +132,10 @@ def test_query_waits_until_the_writer_of_the_current_version_is_complete():
         publisher._check_predecessors(SimpleNamespace(id="second", user="user"), ["skim"])
     running_ids.clear()
     publisher._check_predecessors(SimpleNamespace(id="second", user="user"), ["skim"])
+
+
+def test_friend_of_a_skim_without_rows_is_read(cluster):
+    skims = ClusterSkims(client := cluster.connect("friend_owner"))
+    skims.write_skim("empty", "main", limit=0)
+    client.submit(lambda events: livehist.Friend({"twice": 2 * events.id}, "friend"), "empty").result(120)
+    assert client.submit(lambda events: len(events.twice), "empty", friends="friend").result(120).outputs == 0

@@ -33,7 +33,7 @@ from livehist.master.queries.table import QueryTable
 from livehist.master.settings import LeaderSettings
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
-from livehist.model.client_messages import VerifyDataset
+from livehist.model.client_messages import Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, JobEvents, Report
 from livehist.model.derived_messages import LocateRoots, RootServers
@@ -161,6 +161,10 @@ class Leader:
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
             if not self._machine.children:
+                if isinstance(request.message, Mutation) and not (self._table.queries or self.catalog.list_entries()):
+                    await (
+                        self._foreign_sites.wait_for_first_report()
+                    )  # The state directory may be an empty mount point.
                 self._foreign_sites.check_absence()
             if isinstance(request.message, VerifyDataset):
                 await self._suspect_dataset(request.message.name, request.user)

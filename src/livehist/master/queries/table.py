@@ -13,8 +13,6 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from msgspec.structs import replace
-
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
@@ -203,6 +201,7 @@ class QueryTable:
         for digest, artifact in artifacts.items():
             if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
+        request = self.inputs.include_empty_skims(request, user)
         async with self.inputs.open_inputs(request, artifacts, user) as datasets:
             query = await self._build_query(request, datasets, user)
             self._check_limits(query.id, user)
@@ -335,8 +334,6 @@ class QueryTable:
 
     async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
         now, options = time.time(), request.options
-        if any(info.origin and not info.event_count for info in datasets):
-            options = replace(options, empty_files=True)  # Without any call, earlier outputs would keep their rows.
         plan = await self.load_plan(PlanKey.from_query(datasets, options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
