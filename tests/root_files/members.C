@@ -87,6 +87,7 @@ struct NullFloats {
 #pragma link C++ class std::vector<Bytes>+;
 #pragma link C++ class std::vector<Channels>+;
 #pragma link C++ class std::vector<NullFloats>+;
+#pragma link C++ class std::vector<Point *>+;
 #endif
 
 template <class T, class Grow> void write_tree(TString name, int split_level, T *object, Grow grow) {
@@ -114,6 +115,7 @@ void members() {
   write_tree("matrix", 99, new TMatrixD(2, 2, NUMBERS), [](auto &) {});
   write_tree("vector", 99, new TVectorD(4, NUMBERS), [](auto &) {});
   write_tree("clones", 99, new TClonesArray("TNamed"), [](auto &items) { new (items[items.GetEntries()]) TNamed("ab", ""); });
+  write_tree("pointers", 199, new std::vector<Point *>, [](auto &items) { items.push_back(new Point{1, 2}); });
   TTree leaves("leaves", "");
   leaves.Branch("object", create_pair(1, 2), "value/I:value/I");
   leaves.Fill();

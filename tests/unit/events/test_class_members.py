@@ -106,6 +106,11 @@ def test_late_field_of_a_merged_rntuple_keeps_its_entries(entry_range, name, def
     assert read_values("late_fields.root", "Events", name, entry_range).tolist() == expected[slice(*entry_range)]
 
 
+def test_split_collection_of_pointers_is_refused():
+    with pytest.raises(InvalidRequestError, match="collection of pointers"):
+        read_values("members.root", "pointers", "object.Point.x")
+
+
 def test_late_array_for_which_hadd_wrote_too_many_zeros_is_refused():
     with pytest.raises(ReadError, match="has 14 elements of it, expected 4"):
         read_values("late_fields.root", "Events", "pair")

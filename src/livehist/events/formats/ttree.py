@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import awkward as ak
+import uproot
 from msgspec.structs import replace
 
 from livehist.events.decoding.basket_keys import SerializedEntries
@@ -89,6 +90,13 @@ def _map_branches(tree: Any, prefix: str) -> dict[str, Any]:
     return branch_by_path
 
 
+def _is_pointer_collection(branch: Any) -> bool:
+    """Return whether `branch` is a `TBranchSTL`, or is inside one."""
+    return isinstance(branch, uproot.TBranch) and (
+        branch.classname == "TBranchSTL" or _is_pointer_collection(branch.parent)
+    )
+
+
 class _TreeIndexer:
     """Describes the branches of one tree that uproot has parsed. Each of their names starts with `prefix`."""
 
@@ -130,6 +138,8 @@ class _TreeIndexer:
         return Stream(self._builder.add_stream(self._baskets[path]), dtype)
 
     def _describe_branch(self, base: Branch, branch: Any) -> Branch:
+        if _is_pointer_collection(branch):
+            raise UnsupportedTypeError("a split collection of pointers, whose members have one entry per object")
         if branch.branches and branch_types.get_type_name(branch) != "TClonesArray":  # That one holds its size.
             return self._describe_split_object(base, branch)
         if len(branch.member("fLeaves")) > 1:
