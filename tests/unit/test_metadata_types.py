@@ -7,6 +7,7 @@ import enum
 import numpy as np
 import pytest
 
+import livehist
 from livehist.errors import InvalidRequestError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -39,3 +40,14 @@ def test_values_keep_their_types(project):
 def test_value_whose_type_cannot_be_stored_is_refused(project, value):
     with pytest.raises(InvalidRequestError, match=f"metadata.*{type(value).__name__}"):
         project.compute_outputs(len, metadata={"value": value})
+
+
+def test_table_of_metadata_may_have_data_sets_that_are_not_run(project):
+    def run_analysis(metadata):
+        return livehist.run_local(
+            lambda events: events.metadata.get("xsec", 1), {"dy": "events.root"}, metadata=metadata
+        )
+
+    assert run_analysis({"dy": {"xsec": 5}, "tt": {"xsec": 7}}).outputs == 5
+    with pytest.raises(InvalidRequestError, match="both the data set 'dy' and the item 'xsec'"):
+        run_analysis({"dy": {"xsec": 5}, "xsec": 7})

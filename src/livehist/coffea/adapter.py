@@ -97,6 +97,8 @@ class ProcessorAnalysis:
     With `lists_columns`, it returns {"output": the processor's output, "columns": coffea's names of the buffers read}.
     """
 
+    _marks_booleans = True
+
     def __init__(
         self,
         processor: Any,
@@ -128,8 +130,14 @@ class ProcessorAnalysis:
         nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
         if (output := _get_process_function(self._processor)(nanoevents)) is None:
             raise ValueError("the processor returned None instead of an accumulator")
-        output = mark_coffea_merges(output)
+        output = mark_coffea_merges(output, self._marks_booleans)
         if not self._lists_columns:
             return output
         column_names = {f"{item.branch}-{key_to_tuple(item.buffer_key)[3]}" for item in access_log}
         return {"output": output, "columns": column_names}
+
+
+class CountingProcessorAnalysis(ProcessorAnalysis):
+    """Replaces the base class in the stored queries of releases that counted booleans, so that they can be resumed."""
+
+    _marks_booleans = False

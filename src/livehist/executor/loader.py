@@ -73,6 +73,7 @@ class AnalysisLoader:
         self._function_caches = FunctionCaches(self._import_check, self.input_guard)
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
+        self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
@@ -141,7 +142,7 @@ class AnalysisLoader:
             self._import_check.import_modules()
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
-        analysis = (unpickler := AnalysisUnpickler(self.artifact.pickled_analysis)).load()
+        analysis = (unpickler := AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans)).load()
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
         self._function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])

@@ -31,7 +31,7 @@ from livehist.catalog.selections import (
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.environment.resolver import Resolver
 from livehist.environment.store import EnvironmentStore
-from livehist.errors import IncompleteResultError, OutputError, QueryFailedError, UnavailableError
+from livehist.errors import IncompleteResultError, InvalidRequestError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.derived import (
@@ -219,7 +219,13 @@ class _LocalRun:
 
 
 def _assign_metadata(metadata: Mapping[str, Any], datasets: Mapping[str, DatasetSpec]) -> dict[str, dict[str, Any]]:
-    is_per_dataset = all(key in datasets and isinstance(value, Mapping) for key, value in metadata.items())
+    dataset_names = [key for key, value in metadata.items() if key in datasets and isinstance(value, Mapping)]
+    other_keys = [key for key, value in metadata.items() if not isinstance(value, Mapping)]
+    if (is_per_dataset := bool(dataset_names)) and other_keys:
+        raise InvalidRequestError(
+            f"metadata has both the data set {dataset_names[0]!r} and the item {other_keys[0]!r}; "
+            "pass {data set: dict}, or one dict for all data sets"
+        )
     return {
         name: check_metadata(name, {**dataset.metadata, **(metadata.get(name, {}) if is_per_dataset else metadata)})
         for name, dataset in datasets.items()

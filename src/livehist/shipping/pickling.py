@@ -252,12 +252,17 @@ class AnalysisPickler(cloudpickle.Pickler):
 
 
 class AnalysisUnpickler(pickle.Unpickler):
-    def __init__(self, data: bytes) -> None:
+    """With `counts_booleans`, a coffea processor's booleans are merged as in releases 2d79583 and 0b0f531."""
+
+    def __init__(self, data: bytes, counts_booleans: bool = False) -> None:
         super().__init__(io.BytesIO(data))
+        self._counts_booleans = counts_booleans
         self._sets: dict[int, object] = {}
 
     def find_class(self, module_name: str, name: str) -> Any:
         """Pickles of format version 1 call this package `livehist.execution`."""
+        if self._counts_booleans and (module_name, name) == ("livehist.coffea.adapter", "ProcessorAnalysis"):
+            name = "CountingProcessorAnalysis"
         return super().find_class(re.sub(r"^livehist\.execution\.", f"{__package__}.", module_name), name)
 
     def persistent_load(self, identifier: tuple[type, list[str]]) -> object:
