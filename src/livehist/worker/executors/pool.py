@@ -112,7 +112,8 @@ class ExecutorPool:
         )
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
-        code_root = Path(scratch_directory).resolve() / "code"
+        self._scratch_directory = Path(scratch_directory).resolve()
+        code_root = self._scratch_directory / "code"
         environment_store = environment_store or EnvironmentStore(code_root.with_name("environments"))
         root_paths = [path for root in self._roots.values() for path in root.list_local_paths()]
         self._memory = WorkerMemory(
@@ -254,7 +255,7 @@ class ExecutorPool:
                 await self._wait_for_resources(run)
             except UnavailableError as error:
                 return await _report_startup_error(ranges[0], error)
-            files = RunFiles(self._derived_storage)
+            files = RunFiles(self._derived_storage, self._scratch_directory)
             with self._budget.hold_reservation(run.reservation):
                 started_at = time.monotonic()
                 try:
@@ -265,7 +266,8 @@ class ExecutorPool:
                 spec = run.build_spec(part_index)
                 executor.read_handler = functools.partial(self._serve_request, run, spec, servers, files)
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
-                result = await self._supervise_run(run, executor, supervisor)
+                with files.watch_scratch_disk(run.job):
+                    result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
             self._friend_reader.record_failures(spec, result.failures)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
