@@ -62,8 +62,10 @@ def test_packet_omits_a_chunk_that_an_earlier_part_has_returned_to_the_leader():
     job = grant_chunks(machine, [worker], spec, plan.chunks, now=0.0)
     job.non_local, job.returning = BitMap([1]), BitMap([1])
     machine.packetizer.lease_deadline = 1.0
+    errors = []
+    machine.packetizer.fail_job = lambda _, error: errors.append(error)
     worker.send_report(None, now=0.1)
-    assert (worker.assigned, machine.uplink.build_report({}, 0, 0.1).job_events) == (BitMap([0]), [])
+    assert (worker.assigned, errors) == (BitMap([0]), [])
 
 
 def test_oversized_chunk_fails_its_query(monkeypatch):

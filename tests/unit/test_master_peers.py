@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from livehist.errors import DiskFullError, VersionMismatchError
+from livehist.errors import DiskFullError, LivehistError, VersionMismatchError
 from livehist.master.drains import _has_blobs_of
 from livehist.master.peers import Peers
 from livehist.master.queries.records import QueryDefinition, QueryState
@@ -42,11 +42,22 @@ async def test_master_is_not_drained_while_another_has_no_space():
         await _has_blobs_of(replica, replica)
 
 
+def build_stopped_query():
+    info = QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0, Status.STOPPED)
+    return StoredQuery(
+        QueryDefinition(2, [], {}, Code(""), {}, {}), QueryState(2, info), QueryStorage(None, None, None)
+    )
+
+
+@run_with_virtual_clock
+async def test_handle_that_is_ahead_of_a_restored_master_is_refused():
+    with pytest.raises(LivehistError, match="restored from an older state"):
+        await ViewPublisher().get_view(build_stopped_query(), GetView("id", 0, known_sequence=1))
+
+
 @run_with_virtual_clock
 async def test_request_for_the_final_view_is_not_answered_with_that_of_a_resumed_query():
-    info = QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0, Status.STOPPED)
-    definition = QueryDefinition(2, [], {}, Code(""), {}, {})
-    query = StoredQuery(definition, QueryState(2, info), QueryStorage(None, None, None))
+    info = (query := build_stopped_query()).state.info
     async with query.lock:
         reply = asyncio.create_task(ViewPublisher().get_view(query, GetView("id", wait_seconds=1.0, final_only=True)))
         await asyncio.sleep(0.1)

@@ -210,7 +210,15 @@ class Client:
         return resolved
 
     def list_datasets(self) -> list[DatasetInfo]:
-        return _list_dataset_infos(self._connection.call(messages.ListDatasets()))
+        return self._fetch_datasets(has_metadata=True)
+
+    def _fetch_datasets(self, has_metadata: bool) -> list[DatasetInfo]:
+        infos: list[DatasetInfo] = []
+        while True:
+            response = self._connection.call(messages.ListDatasets(None, infos[-1].name if infos else "", has_metadata))
+            infos += _list_dataset_infos(response)
+            if not response.get_message(messages.Datasets).has_more:
+                return infos
 
     def get_dataset(self, name: str) -> DatasetInfo:
         request = messages.ListDatasets(check_string("name", name))
@@ -280,7 +288,7 @@ class Client:
         from livehist.environment.profile import get_profile
         from livehist.shipping.bundle import build_bundle
 
-        list_names = functools.cache(lambda: {info.name for info in self.list_datasets()})
+        list_names = functools.cache(lambda: {info.name for info in self._fetch_datasets(has_metadata=False)})
         metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
         code, artifacts = build_bundle(analysis, files, modules, environment)
@@ -329,7 +337,13 @@ class Client:
 
     def fetch_query_listing(self, limit: int = 100, search: str = "") -> messages.Queries:
         """Like `list_queries`, with the number of unreadable queries in place of the warning."""
-        return self._connection.call(messages.ListQueries(limit=limit, search=search)).get_message(messages.Queries)
+        infos: list[QueryInfo] = []
+        while True:
+            request = messages.ListQueries(None, limit - len(infos), search, infos[-1].sort_key if infos else None)
+            page = self._connection.call(request).get_message(messages.Queries)
+            infos += page.queries
+            if not page.has_more:
+                return messages.Queries(infos, page.unreadable_count)
 
     def delete_queries(self, *, older_than: timedelta, user: str | None = None) -> int:
         """Delete the caller's queries that ended more than `older_than` ago, and return their number.

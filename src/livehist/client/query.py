@@ -240,7 +240,14 @@ class Query:
             after_sequence = max(after_sequence, self.last_info.sequence - 1)
             remaining_seconds = max(0.0, wait_until - time.monotonic())
             poll_seconds = min(POLL_SECONDS, remaining_seconds)
-            request = GetView(self.id, after_sequence, poll_seconds, commit_wait_seconds=remaining_seconds, **fields)
+            request = GetView(
+                self.id,
+                after_sequence,
+                poll_seconds,
+                commit_wait_seconds=remaining_seconds,
+                known_sequence=self.last_info.sequence,
+                **fields,
+            )
             response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
             if isinstance(response.message, ViewHeader) and response.message.info.sequence > after_sequence:
                 self._update_info(response.message.info)

@@ -12,6 +12,7 @@ from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.derived.downloads import DownloadService
 from livehist.master.drains import Drains
+from livehist.master.listings import page_datasets, page_queries, take_page
 from livehist.master.machine import MasterMachine
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
@@ -32,6 +33,7 @@ from livehist.tasks import run_all
 from livehist.transport.interface import Reply, Request
 
 MAX_CONCURRENT_SUBMISSIONS_PER_USER = 8  # Other users' blob writes and commits wait behind them.
+MAX_SUMMARY_NAME_LENGTH = 100
 _PUBLIC_FIELDS = ("id", "user", "status", "submitted_at", "committed_at", "event_count", "total_event_count")
 
 
@@ -74,6 +76,10 @@ class ClientService:
             self._table.check_disk_share(user, len(request.payload))
         if isinstance(request.message, messages.RegisterDataset):
             check_nesting(request.message.name, request.message.metadata)
+        if isinstance(request.message, messages.ListDatasets) and request.message.name is None:
+            listing = (await self._catalog.handle_request(request)).message
+            assert isinstance(listing, messages.Datasets)
+            return Reply(page_datasets(listing, request.message))
         if isinstance(request.message, catalog.REQUEST_TYPES):
             return await self._catalog.handle_request(request)
         match message := request.message:
@@ -87,8 +93,8 @@ class ClientService:
                 reply = await self._views.get_view(query, message)
                 self._runner.retain_result(query)
                 return reply
-            case messages.ListQueries(None, limit, search):
-                return Reply(await self._table.list_queries(user, limit, search))
+            case messages.ListQueries(None, limit, search, before):
+                return Reply(page_queries(await self._table.list_queries(user, limit, search, before)))
             case messages.ListQueries(str(query_id)):
                 return await self._describe_query(query_id, user)
             case messages.GetLogs(query_id):
@@ -173,7 +179,7 @@ class ClientService:
 
     async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
         artifacts = decode(payload, dict[str, bytes])
-        if digests := self._table.list_missing_artifacts(request, artifacts):
+        if digests := await self._table.list_missing_artifacts(request, artifacts):
             return Reply(messages.MissingArtifacts(digests))
         handler = functools.partial(self._resolve_and_submit, request, artifacts, user)
         await self._requests.execute_once(user, request, handler)
@@ -200,13 +206,16 @@ class ClientService:
         for status in sites.values():
             status.lost_workers = self._workers.list_lost_workers(status.name)
         infos = [_redact_info(query.info, user) for query in self._runner.list_active()]
+        count = len(take_page(infos))
+        infos[count:] = (_summarize_info(info, info.name[:MAX_SUMMARY_NAME_LENGTH]) for info in infos[count:])
         return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos, user)
 
 
 def _redact_info(info: QueryInfo, user: str) -> QueryInfo:
     """Keep only the owner and the progress of a query that `user` may not read."""
-    if user in (info.user, catalog.ADMIN_USER, *info.shared_with):
-        return info
-    return QueryInfo(
-        name="", datasets=[], options=QueryOptions(), **{key: getattr(info, key) for key in _PUBLIC_FIELDS}
-    )
+    return info if user in (info.user, catalog.ADMIN_USER, *info.shared_with) else _summarize_info(info, name="")
+
+
+def _summarize_info(info: QueryInfo, name: str) -> QueryInfo:
+    fields = {key: getattr(info, key) for key in _PUBLIC_FIELDS}
+    return QueryInfo(name=name, datasets=[], options=QueryOptions(), **fields)

@@ -101,9 +101,11 @@ class Verification(Message):
 
 
 class ListDatasets(Message):
-    """Answered with `Datasets`: all of them, or the one called `name`."""
+    """Answered with `Datasets`: a page of those that sort after `after_name`, or the one called `name`."""
 
     name: str | None = None
+    after_name: str = ""
+    has_metadata: bool = True
 
 
 class Datasets(Message):
@@ -111,6 +113,7 @@ class Datasets(Message):
 
     datasets: list[DatasetInfo]
     unlisted_roots: list[str] = []
+    has_more: bool = False
 
 
 class GetManifest(Message):
@@ -155,6 +158,7 @@ class ListQueries(Message):
     query_id: str | None = None
     limit: int = 100
     search: str = ""  # See `QueryInfo.matches_search`.
+    before: tuple[float, str] | None = None  # The `sort_key` of the last query of the previous page.
 
 
 class Queries(Message):
@@ -162,6 +166,7 @@ class Queries(Message):
 
     queries: list[QueryInfo]
     unreadable_count: int = 0
+    has_more: bool = False
 
 
 class ControlQuery(Mutation):
@@ -217,6 +222,7 @@ class GetView(Message):
     describe_outputs: bool = False
     final_only: bool = False
     commit_wait_seconds: float = 0.0  # Replaces `wait_seconds` once a large view is sent ahead of its commit.
+    known_sequence: int = -1  # The newest that any leader has shown to the caller.
 
 
 class ViewHeader(Message):
@@ -269,7 +275,7 @@ class SiteStatus(Struct):
 class ClusterStatus(Message):
     """`queries` has every running query, then every queued one in admission order.
 
-    Those that the caller may not read have only their ID, owner and progress.
+    Those that the caller may not read have only their ID, owner and progress. Those beyond a page also have a name.
     """
 
     leader: str

@@ -180,6 +180,10 @@ class QueryInfo(Struct, frozen=True):
     requirements: Lock = ()
     skipped_files: list[str] = []  # Why each input was left out before the submission, as by `skipbadfiles`.
 
+    @property
+    def sort_key(self) -> tuple[float, str]:
+        return self.submitted_at, self.id
+
     def matches_search(self, search: str) -> bool:
         """Return whether each word of `search` occurs in the ID, name, source, owner, status or a data set's name."""
         names = [self.id, self.name, self.source, self.user, self.status, *(item.name for item in self.datasets)]

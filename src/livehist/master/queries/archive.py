@@ -107,12 +107,14 @@ class QueryArchive:
         self._volumes[key] = volume
         return query
 
-    async def list_queries(self, user: str, limit: int, search: str, others: Iterable[StoredQuery]) -> Queries:
+    async def list_queries(
+        self, user: str, limit: int, search: str, others: Iterable[StoredQuery], before: tuple[float, str] | None = None
+    ) -> Queries:
         """Return the newest among `others` and the archived queries that `user` may read and `search` matches."""
 
         def select_infos(queries: Iterable[StoredQuery]) -> list[QueryInfo]:
             readable = (item.info for item in queries if user in (item.user, ADMIN_USER, *item.state.info.shared_with))
-            return [info for info in readable if info.matches_search(search)]
+            return [info for info in readable if (not before or info.sort_key < before) and info.matches_search(search)]
 
         infos, unreadable_count = _select_newest(select_infos(others), limit), 0
         for volume in sorted(self._volumes.values(), key=lambda volume: -volume.last_submitted_at):
@@ -194,4 +196,4 @@ class QueryArchive:
 
 
 def _select_newest(infos: list[QueryInfo], limit: int) -> list[QueryInfo]:
-    return heapq.nlargest(limit, infos, key=lambda info: info.submitted_at)
+    return heapq.nlargest(limit, infos, key=lambda info: info.sort_key)

@@ -13,6 +13,9 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
+from cachetools import LRUCache
+from msgspec.structs import replace
+
 from livehist.catalog.catalog import ADMIN_USER, Catalog
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
@@ -44,6 +47,8 @@ from livehist.tasks import map_bounded, run_in_thread_if_large
 
 MAX_SUBMISSION_BYTES = 1024**2
 MAX_SKIPPED_FILE_LENGTH = 300  # Every commit stores these messages again.
+MAX_DEFINITION_BYTES = 5 * 1024**2  # It shares one commit with the query's state.
+MAX_CHECKED_BLOBS = 100_000
 VOLUME_BYTES = 2 * 1024**2  # Of records, before compression.
 MAX_RETAINED_QUERIES = 1_000_000  # The leader holds the names of their blobs in memory.
 MAX_RETAINED_QUERIES_PER_USER = 250_000
@@ -71,6 +76,7 @@ class QueryTable:
         self._catalog = catalog
         self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
+        self._is_readable_by_blob: LRUCache[str, bool] = LRUCache(MAX_CHECKED_BLOBS)  # Of artifacts, in this term.
         self._submissions: dict[str, Submission] = {}  # By query ID.
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
@@ -163,8 +169,8 @@ class QueryTable:
                 byte_count += info.byte_count
         return byte_count + sum(pinned_byte_counts.values())
 
-    async def list_queries(self, user: str, limit: int, search: str = "") -> Queries:
-        return await self.archive.list_queries(user, limit, search, self.queries.values())
+    async def list_queries(self, user: str, limit: int, search: str, before: tuple[float, str] | None) -> Queries:
+        return await self.archive.list_queries(user, limit, search, self.queries.values(), before)
 
     def list_blobs(self) -> set[str]:
         queries = [*(submission.query for submission in self._submissions.values()), *self.queries.values()]
@@ -174,20 +180,36 @@ class QueryTable:
         query_blobs = (query.list_blobs() for query in queries)
         return set[str]().union(*query_blobs, *lineage_blobs, self.archive.list_volume_blobs())
 
-    def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
+    async def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
+        """A stored artifact counts only once its blob has been read or written in this term."""
+        digests = request.code.digests
+        blobs = filter(None, map(self._find_artifact_blob, digests))
+        unchecked = [blob for blob in blobs if blob not in self._is_readable_by_blob]
+        await map_bounded(self._check_blob, unchecked, MAX_WRITES_PER_OWNER)
         return [
             digest
-            for digest in request.code.digests
-            if digest not in artifacts and digest not in self._queries_by_digest
+            for digest in digests
+            if digest not in artifacts and not (digest in self._queries_by_digest and self._find_artifact_blob(digest))
         ]
+
+    async def _check_blob(self, blob: str) -> None:
+        try:
+            await self._blobs.get(blob)
+            self._is_readable_by_blob[blob] = True
+        except UnavailableError:
+            self._is_readable_by_blob[blob] = False
 
     async def get_artifact(self, digest: str) -> Buffer:
         for submission in self._submissions.values():
             if digest in submission.artifacts:
                 return submission.artifacts[digest]
-        if (blob := self._find_artifact_blob(digest)) is None:
+        if (blob := self._find_artifact_blob(digest) or next(self._iter_artifact_blobs(digest), None)) is None:
             raise NotFoundError(f"no recent query has artifact {digest}")
-        return await self._blobs.get(blob)
+        try:
+            return await self._blobs.get(blob)
+        except UnavailableError:
+            self._is_readable_by_blob[blob] = False
+            raise
 
     async def load_plan(self, key: PlanKey) -> ChunkPlan:
         return await self.plans.load_plan(key, self._catalog.get_manifest)
@@ -328,15 +350,27 @@ class QueryTable:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 
     def _find_artifact_blob(self, digest: str) -> str | None:
+        """Return the newest blob of the artifact whose last read has not failed."""
+        return next(
+            (blob for blob in self._iter_artifact_blobs(digest) if self._is_readable_by_blob.get(blob, True)), None
+        )
+
+    def _iter_artifact_blobs(self, digest: str) -> Iterator[str]:
         saved = reversed(self._queries_by_digest.get(digest, {}).values())
         queries = itertools.chain(saved, (submission.query for submission in self._submissions.values()))
-        return next(filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries)), None)
+        return filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries))
 
     async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
         now, options = time.time(), request.options
         plan = await self.load_plan(PlanKey.from_query(datasets, options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
+        datasets = [replace(item, metadata={}) for item in datasets]
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
+        if (byte_count := len(encode(definition))) > MAX_DEFINITION_BYTES:
+            raise InvalidRequestError(
+                f"the query's {len(datasets)} data sets take {byte_count:,} bytes with their metadata; "
+                f"the limit is {MAX_DEFINITION_BYTES:,}, so divide them among several queries"
+            )
         info = QueryInfo(
             request.query_id,
             user,
@@ -362,6 +396,7 @@ class QueryTable:
             if (blob := self._find_artifact_blob(digest)) is None:
                 blob = await self._blobs.put(query.id, [artifact])
                 self._blobs.release(blob)
+                self._is_readable_by_blob[blob] = True
             query.definition.blobs_by_digest[digest] = blob
 
 
