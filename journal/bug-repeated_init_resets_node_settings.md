@@ -7,7 +7,7 @@ and made skims unreadable.
 
 **Cause.** `init` overwrote every node.toml.
 
-**Fix.** `init` records what it generated beside each node.toml, and merges three ways by key. A key that both the
+**Fix.** `init` records what it generated under `secrets/`, and merges three ways by key. A key that both the
 operator and the topology have changed is refused before anything is written. Directories of 188a457 have no such
 record, so there a key with a default counts as edited if it differs from that default.
 

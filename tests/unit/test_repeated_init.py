@@ -1,5 +1,7 @@
 """`cluster init` with an output directory that it has written before."""
 
+import shutil
+
 import msgspec
 import pytest
 from cryptography import x509
@@ -28,7 +30,7 @@ def read_files(directory):
 @pytest.fixture(params=["current", "188a457"])
 def forget_generated_configs(request, tmp_path):
     """Release 188a457 did not record what it had generated."""
-    return lambda: [path.unlink() for path in tmp_path.glob("nodes/*/.generated.toml") if request.param != "current"]
+    return lambda: [path.unlink() for path in tmp_path.glob("secrets/generated/*") if request.param != "current"]
 
 
 def test_edits_are_kept_while_the_topology_changes(tmp_path, forget_generated_configs):
@@ -100,8 +102,21 @@ def test_nodes_of_one_host_keep_their_names_and_ports(tmp_path, forget_generated
     assert len({address for _, address in nodes.values()}) == len(nodes)
 
 
-def test_certificate_of_a_moved_submaster_is_revoked(tmp_path):
+def test_retired_worker_is_revoked_if_only_the_secrets_were_kept(tmp_path, forget_generated_configs):
+    initialize_cluster(build_topology({"a": ["retired"]}, masters=["master"]), tmp_path)
+    certificate = x509.load_pem_x509_certificate((tmp_path / "nodes/worker-retired/node.pem").read_bytes())
+    shutil.rmtree(tmp_path / "nodes")
+    forget_generated_configs()
+    initialize_cluster(build_topology({"a": []}, masters=["master"]), tmp_path)
+    revocations = x509.load_pem_x509_crl((tmp_path / "nodes/master-master/ca.pem").read_bytes())
+    assert [entry.serial_number for entry in revocations] == [certificate.serial_number]
+
+
+@pytest.mark.parametrize("keeps_nodes", [True, False])
+def test_certificate_of_a_moved_submaster_is_revoked(tmp_path, keeps_nodes):
     def initialize_site(host):
+        if not keeps_nodes:
+            shutil.rmtree(tmp_path / "nodes", ignore_errors=True)
         initialize_cluster(Topology(sites={"a": SiteSpec(submaster=host, workers=[])}, masters=["master"]), tmp_path)
         return x509.load_pem_x509_certificate((tmp_path / "nodes/submaster-a/node.pem").read_bytes()).serial_number
 

@@ -45,6 +45,10 @@ class CertificateAuthority:
         self._certificate = x509.load_pem_x509_certificate(path.read_bytes())
         self._issued_directory, self._revoked_path = path.with_suffix(".issued"), path.with_suffix(".revoked")
 
+    def list_names(self) -> set[str]:
+        """Return every name that has had a certificate since release 0.1.0, which kept no list."""
+        return {path.name for path in self._issued_directory.glob("[!.]*")}
+
     def revoke_certificates(self, name: str, certificate_path: Path) -> None:
         """Revoke the certificate at `certificate_path`, and every earlier one of `name`."""
         self._record_certificate(name, certificate_path)

@@ -32,7 +32,15 @@ class ConfigDirectory:
         return sorted(self.path.glob("nodes/*/node.toml"))
 
     def list_certified_nodes(self) -> set[str]:
-        return {path.parent.name for path in self.path.glob(f"nodes/*/{NODE_TLS_FILES.certificate_file}")}
+        names = {path.parent.name for path in self.path.glob(f"nodes/*/{NODE_TLS_FILES.certificate_file}")}
+        return names | self._node_authority.list_names()
+
+    def get_generated_path(self, name: str) -> Path:
+        """Return the path of the node's configuration as the topology gave it, without the operator's edits."""
+        return self.path / "secrets" / "generated" / f"{name}.toml"
+
+    def list_generated_paths(self) -> list[Path]:
+        return sorted(self.path.glob("secrets/generated/*.toml"))
 
     def revoke_node(self, name: str) -> None:
         """Make the nodes that are written from now on refuse every certificate that `name` has had."""

@@ -13,7 +13,6 @@ from livehist.errors import InvalidRequestError
 from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
 
-_GENERATED_NAME = ".generated.toml"  # Beside node.toml: its content without the operator's edits.
 _SYSTEMD_UNIT = """\
 [Unit]
 Description=livehist {name}
@@ -57,36 +56,37 @@ def initialize_cluster(
     directory = ConfigDirectory(output_directory)
     # The last three are relative to a node's directory, for machines that receive the whole output directory.
     hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../client.toml"]
-    previous_configs = [_read_generated_config(path) or decode_config(path) for path in directory.list_config_paths()]
+    # Release 188a457 did not record what it generated.
+    previous_configs = list(map(decode_config, directory.list_generated_paths() or directory.list_config_paths()))
     generated_configs = TopologyPlanner(topology, base_directory, previous_configs).build_configs(
         directory.load_secret("admin_token"), hidden_paths
     )
     _check_masters(directory, topology, previous_configs, generated_configs)
     configs = [_apply_edits(directory, config) for config in generated_configs]
     _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
-    obsolete_paths = set(directory.list_config_paths())
+    obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
     for config, generated in zip(configs, generated_configs, strict=True):
         config_path = directory.write_node(config)
-        write_private_file(config_path.with_name(_GENERATED_NAME), encode_config(generated))
+        write_private_file(generated_path := directory.get_generated_path(config.name), encode_config(generated))
         config_path.with_name(f"livehist-{config.name}.service").write_text(_build_systemd_unit(topology, config))
-        obsolete_paths.discard(config_path)
+        obsolete_paths -= {config_path, generated_path}
     for config_path in obsolete_paths:
         config_path.rename(config_path.with_suffix(".removed"))
     directory.write_client_settings(next(config for config in configs if isinstance(config, MasterConfig)))
     return configs
 
 
-def _read_generated_config(config_path: Path) -> NodeConfig | None:
-    path = config_path.with_name(_GENERATED_NAME)
-    return decode_config(path) if path.exists() else None
+def _find_current_or_removed(path: Path) -> Path | None:
+    return next(filter(Path.exists, (path, path.with_suffix(".removed"))), None)
 
 
 def _apply_edits(directory: ConfigDirectory, generated: NodeConfig) -> NodeConfig:
     """A node that returns to the topology has the edits from before its removal."""
-    for name in ("node.toml", "node.removed"):
-        if (path := directory.path / "nodes" / generated.name / name).exists():
-            return merge_edited_settings(path, decode_config(path), _read_generated_config(path), generated)
-    return generated
+    if (path := _find_current_or_removed(directory.path / "nodes" / generated.name / "node.toml")) is None:
+        return generated
+    previous_path = _find_current_or_removed(directory.get_generated_path(generated.name))
+    previous = decode_config(previous_path) if previous_path else None
+    return merge_edited_settings(path, decode_config(path), previous, generated)
 
 
 def _check_masters(
@@ -99,7 +99,7 @@ def _check_masters(
     if previous and old != new and (has_etcd or topology.masters is None):
         raise InvalidRequestError(
             f"the topology would replace the masters {old} by {new}, which lack the cluster's state. Keep base_port, "
-            f"and list the current hosts in masters. Without any state, delete {directory.path}/nodes/master-*"
+            f"and list the current hosts in masters. Without any state, delete {directory.path}"
         )
 
 

@@ -23,6 +23,7 @@ from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.sample_run import SampleRun
 from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
+from livehist.system.descendants import adopt_orphans, list_children, list_descendants
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
 from livehist.system.memory import collapse_into_huge_pages, fill_heap
@@ -33,9 +34,15 @@ _REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.R
 
 
 def _kill_process_group(pid: int) -> None:
+    _kill_process_tree(pid)
     with suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGKILL)
-    os.kill(pid, signal.SIGKILL)
+
+
+def _kill_process_tree(pid: int) -> None:
+    for descendant in [*list_descendants(pid), pid]:
+        with suppress(ProcessLookupError):
+            os.kill(descendant, signal.SIGKILL)
 
 
 def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
@@ -71,6 +78,7 @@ class Template:
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
         self._killed_children: set[int] = set()
+        self._has_orphans = False
         self._template_pids: list[int] = []
         self._log_descriptor = None
         if self._settings.execution_log is not None:
@@ -83,10 +91,11 @@ class Template:
 
     def serve_requests(self) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._exit())
+        adopt_orphans()
         self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
         try:
             while True:
-                while self._killed_children and not self._channel.wait_until_readable(0.1):
+                while (self._killed_children or self._has_orphans) and not self._channel.wait_until_readable(0.1):
                     self._reap_killed_children()
                 self._reap_killed_children()
                 self._serve_request()
@@ -96,6 +105,8 @@ class Template:
     def _exit(self) -> NoReturn:
         for pid in self._children:
             _kill_process_group(pid)
+        for pid in set(list_children(self._pid)).difference(self._template_pids):
+            _kill_process_tree(pid)
         os._exit(0)
 
     def _serve_request(self) -> None:
@@ -149,6 +160,7 @@ class Template:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             set_parent_death_signal(signal.SIGKILL, self._pid)
             os.setpgid(0, 0)
+            adopt_orphans()
             self._channel.socket.close()
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
@@ -208,4 +220,14 @@ class Template:
         results = [os.waitpid(pid, os.WNOHANG) for pid in self._killed_children]
         exit_codes = {pid: os.waitstatus_to_exitcode(status) for pid, status in results if pid}
         self._killed_children -= exit_codes.keys()
+        if exit_codes or self._has_orphans:
+            self._kill_orphans()
         return exit_codes
+
+    def _kill_orphans(self) -> None:
+        """End what an executor has left behind. An orphan's own children are found by the next call."""
+        orphans = set(list_children(self._pid)).difference(self._children, self._killed_children, self._template_pids)
+        self._has_orphans = bool(orphans)
+        for pid in orphans:
+            _kill_process_tree(pid)
+            os.waitpid(pid, os.WNOHANG)

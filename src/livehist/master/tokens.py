@@ -6,7 +6,7 @@ import hmac
 from msgspec import Struct
 
 from livehist.catalog.catalog import ADMIN_USER
-from livehist.errors import AuthenticationError, InvalidRequestError
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import Commit
@@ -68,6 +68,10 @@ class TokenTable:
     async def revoke_tokens(self, caller: str, user: str, commit: Commit) -> None:
         _require_admin(caller)
         keys = [key for key, owner in self._users_by_key.items() if owner == user]
+        if not keys and user == ADMIN_USER:
+            raise InvalidRequestError("admin_token cannot be revoked; replace it in the masters' configuration")
+        if not keys:
+            raise NotFoundError(f"no token belongs to a user named {user[:MAX_USER_LENGTH]!r}")
         await commit(dict.fromkeys(keys))
         for key in keys:
             self._users_by_key.pop(key, None)

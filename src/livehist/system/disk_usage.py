@@ -1,7 +1,7 @@
 """The disk space that a process uses under a directory."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,15 +18,28 @@ def _iter_paths(directory: Path) -> Iterator[str]:
                     pending.append(entry.path)
 
 
-def measure_disk_usage(directory: Path, pid: int) -> int:
-    """Return the bytes allocated under `directory`, with the deleted files that `pid` has open, if visible."""
+def _map_open_files(pids: Iterable[int], prefix: str) -> dict[int, int]:
+    """Return the block count by inode of the open files of `pids` whose paths start with `prefix`, if visible."""
+    block_count_by_inode = {}
+    for pid in pids:
+        with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
+            for descriptor in descriptors:
+                with suppress(OSError):
+                    if os.readlink(descriptor).startswith(prefix):
+                        block_count_by_inode[descriptor.stat().st_ino] = descriptor.stat().st_blocks
+    return block_count_by_inode
+
+
+def measure_memory_files(*pids: int) -> int:
+    """Return the bytes in the files of `memfd_create` that `pids` have open."""
+    return _BLOCK_BYTES * sum(_map_open_files(pids, "/memfd:").values())
+
+
+def measure_disk_usage(directory: Path, *pids: int) -> int:
+    """Return the bytes allocated under `directory`, with the deleted files that `pids` have open, if visible."""
     block_count_by_inode = {}
     for path in _iter_paths(directory):
         with suppress(OSError):
             status = os.lstat(path)
             block_count_by_inode[status.st_ino] = status.st_blocks
-    with suppress(OSError), os.scandir(f"/proc/{pid}/fd") as descriptors:
-        for descriptor in descriptors:
-            if os.readlink(descriptor).startswith(f"{directory}/"):
-                block_count_by_inode[descriptor.stat().st_ino] = descriptor.stat().st_blocks
-    return _BLOCK_BYTES * sum(block_count_by_inode.values())
+    return _BLOCK_BYTES * sum((block_count_by_inode | _map_open_files(pids, f"{directory}/")).values())

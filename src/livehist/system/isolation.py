@@ -14,7 +14,7 @@ from livehist.system.access_rules import Access, Rules
 from livehist.system.landlock import apply_landlock_rules
 from livehist.system.linux import call_libc, set_process_option
 from livehist.system.mounts import DEVICES, apply_mount_rules
-from livehist.system.seccomp import deny_keyrings
+from livehist.system.seccomp import deny_system_calls
 from livehist.tasks import NICE_INCREMENT
 
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
@@ -52,7 +52,7 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
     if LANDLOCK in mechanisms:
         apply_landlock_rules(paths[Access.HIDDEN], paths[Access.READ_ONLY], paths[Access.WRITABLE] + DEVICES)
     with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
-        deny_keyrings()
+        deny_system_calls()
     _drop_capabilities()
     deny_tracing()
 

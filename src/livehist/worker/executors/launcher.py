@@ -168,3 +168,7 @@ async def _remove_executor(executor: ExecutorProcess) -> None:
     if executor.scratch_directory is not None:
         with suppress(RuntimeError):  # No thread starts while the interpreter exits; `close` then deletes everything.
             await asyncio.to_thread(remove_directory, executor.scratch_directory)
+    if executor.has_exceeded_scratch_limit and executor.numba_directory is not None:
+        with suppress(RuntimeError, OSError):  # Its content would count against the next executor of this code.
+            await asyncio.to_thread(remove_directory, executor.numba_directory)
+            await asyncio.to_thread(executor.numba_directory.mkdir)

@@ -19,7 +19,8 @@ from livehist.executor import protocol
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
-from livehist.system.disk_usage import measure_disk_usage
+from livehist.system.descendants import list_descendants
+from livehist.system.disk_usage import measure_disk_usage, measure_memory_files
 from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
 from livehist.system.memory import ProcessMemory, measure_private_bytes, measure_process_memory
 from livehist.worker.executors.output_capture import OutputCapture
@@ -39,6 +40,8 @@ class ExecutorProcess:
     def __init__(self, template: TemplateProcess) -> None:
         self.is_trimmed = False
         self.scratch_directory: Path | None = None
+        self.numba_directory: Path | None = None  # Shared by the executors of one code.
+        self.has_exceeded_scratch_limit = False
         self.channel = AsyncChannel()
         self.output = OutputCapture()
         self.read_handler: ReadHandler | None = None
@@ -53,7 +56,7 @@ class ExecutorProcess:
         template.executor_count += 1
         self._pid: int | None = None
         self._is_reaped = self._is_transferring = False
-        self._child_bytes = 0
+        self._child_bytes = self._memory_file_bytes = 0
         self._cpu_seconds = self._contention_seconds = 0.0
         self._shared_memory_descriptor: int | None = None
         self._status_descriptor = create_memory_file("livehist-status")
@@ -79,6 +82,7 @@ class ExecutorProcess:
 
     async def assign_code(self, code_directory: Path, user: str) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
+        self.numba_directory = code_directory / protocol.NUMBA_DIRECTORY
         await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
         self._shared_memory_descriptor = await self.channel.receive_descriptor()
 
@@ -103,19 +107,22 @@ class ExecutorProcess:
     def measure_memory(self) -> int:
         """Update and return `memory_bytes`: what the executor and its children have allocated since the fork."""
         if self._pid is not None and (memory := measure_process_memory(self._pid)) is not None:
-            shared_bytes = memory.shared_bytes
-            if self._shared_memory_descriptor is not None:  # Its files may be mapped too, so a sum could count twice.
+            file_bytes = self._memory_file_bytes
+            if self._shared_memory_descriptor is not None:
                 usage = os.fstatvfs(self._shared_memory_descriptor)
-                shared_bytes = max(shared_bytes, (usage.f_blocks - usage.f_bfree) * usage.f_frsize)
+                file_bytes += (usage.f_blocks - usage.f_bfree) * usage.f_frsize
+            shared_bytes = max(memory.shared_bytes, file_bytes)  # Files may be mapped too, so a sum could count twice.
             self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
         return self.memory_bytes
 
     def scan_resources(self, pids_by_group: Mapping[int, list[int]]) -> None:
         """Measure the scratch directory and the child processes. This is slow, and may run in another thread."""
-        if self._pid is not None and self.scratch_directory is not None:
-            self.scratch_bytes = measure_disk_usage(self.scratch_directory, self._pid)
-            child_bytes = sum(map(measure_private_bytes, pids_by_group.get(self._pid, ())))
-            self._child_bytes = 0 if self.is_killed else child_bytes
+        if self._pid is not None and self.scratch_directory is not None and self.numba_directory is not None:
+            pids = {*pids_by_group.get(self._pid, ()), *list_descendants(self._pid)}
+            directories = self.scratch_directory, self.numba_directory
+            self.scratch_bytes = sum(measure_disk_usage(directory, self._pid, *pids) for directory in directories)
+            byte_counts = sum(map(measure_private_bytes, pids)), measure_memory_files(self._pid, *pids)
+            self._child_bytes, self._memory_file_bytes = (0, 0) if self.is_killed else byte_counts
 
     def measure_cpu_seconds(self) -> float:
         if self._pid is not None and not self._is_reaped:
@@ -143,7 +150,7 @@ class ExecutorProcess:
 
     def kill(self) -> None:
         self.measure_cpu_seconds()
-        self.is_killed, self._child_bytes = True, 0
+        self.is_killed, self._child_bytes, self._memory_file_bytes = True, 0, 0
         self._send_signal(signal.SIGKILL)
         if self._shared_memory_descriptor is not None:
             os.close(self._shared_memory_descriptor)
@@ -151,9 +158,11 @@ class ExecutorProcess:
 
     def _send_signal(self, signal_number: int) -> None:
         if self._pid is not None and not self._is_reaped and self._template.is_alive:
-            with suppress(ProcessLookupError):  # It has not created its process group yet.
-                os.kill(self._pid, signal_number)
-                os.killpg(self._pid, signal_number)
+            # The executor is stopped first and continued last, so it never sees a child in that state.
+            pids = [self._pid, -self._pid, *list_descendants(self._pid)]
+            for pid in reversed(pids) if signal_number == signal.SIGCONT else pids:
+                with suppress(ProcessLookupError):  # It has ended, or has not created its process group yet.
+                    os.kill(pid, signal_number)
 
     async def reap(self, wait_seconds: float) -> int | None:
         """Kill the executor with its children. Return its exit code if that is known within `wait_seconds`."""

@@ -82,6 +82,7 @@ class RunSupervisor:
             reason = f"it exceeded the memory limit of {self._settings.memory_limit_bytes >> 20} MiB"
             result.failures, result.is_oversized = [failures.build_crash_failure(chunk, reason)], True
         elif exit_code == -signal.SIGXFSZ:
+            self._executor.has_exceeded_scratch_limit = True
             result.failures = [failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)]
         elif self.termination is None:
             result.failures = [self._limit_failure or failures.build_crash_failure(chunk, reason)]
@@ -122,6 +123,7 @@ class RunSupervisor:
             self._reading_position, self._read_check_count = position, self._read_check_count + 1
         chunk = self._update_position()
         if self._executor.scratch_bytes > self._settings.scratch_limit_bytes:
+            self._executor.has_exceeded_scratch_limit = True
             self._limit_failure = failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)
         elif self._chunk_check_count * self._check_interval < self._timeout:
             self._schedule_check()

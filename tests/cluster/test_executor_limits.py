@@ -1,0 +1,94 @@
+"""An executor's limits and its end cover all its descendants, and every kind of file."""
+
+import functools
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import livehist
+from livehist.testing.generator import generate_dataset
+
+ALLOCATION = "import time; blocks = [bytearray(b'1') * (100 << 20) for _ in range(8)]; time.sleep(60)"
+COMMAND_PREFIXES = {"group": ["timeout", "100"], "orphan": ["setsid", "--fork"]}
+FILE_BYTES = 50 << 20
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    sites = {"cern": tmp_path_factory.mktemp("data")}
+    generate_dataset(sites, "dy", file_count=1, event_count=10)
+    limits = {"executor_scratch_limit_bytes": 64 << 20, "executor_memory_limit_bytes": 512 << 20}
+    with livehist.LocalCluster(sites, 1, node_settings={"worker": limits}) as cluster:
+        cluster.connect().register_dataset("dy", "dy/*.root")
+        yield cluster
+
+
+def run_query(cluster, function, *arguments):
+    query = cluster.connect("user_a").submit(functools.partial(function, *arguments), "dy", max_events=1)
+    return query.result(120).outputs
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + 30
+    while not predicate():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+def allocate_in_descendant(prefix, events):
+    subprocess.Popen([*prefix, sys.executable, "-c", ALLOCATION])
+    time.sleep(20)
+    return 1
+
+
+def fill_memory_files(events):
+    for _ in range(16):
+        os.write(os.memfd_create("filler"), bytes(FILE_BYTES))
+    time.sleep(20)
+    return 1
+
+
+def start_descendant(prefix, duration, exits, events):
+    subprocess.Popen([*prefix, "sleep", duration])
+    time.sleep(1)
+    return os._exit(1) if exits else 1
+
+
+def fill_numba_directory(events):
+    for index in range(3):
+        Path(os.environ["NUMBA_CACHE_DIR"], f"{index}.filler").write_bytes(bytes(FILE_BYTES))
+    time.sleep(20)
+    return 1
+
+
+@pytest.mark.parametrize("kind", COMMAND_PREFIXES)
+def test_memory_of_a_descendant_counts(cluster, kind):
+    with pytest.raises(livehist.LivehistError, match="memory limit"):
+        run_query(cluster, allocate_in_descendant, COMMAND_PREFIXES[kind])
+
+
+def test_memory_files_count_or_are_unavailable(cluster):
+    with pytest.raises(livehist.LivehistError, match="not implemented" if os.geteuid() else "memory limit"):
+        run_query(cluster, fill_memory_files)
+
+
+@pytest.mark.parametrize(("kind", "exits"), [("group", False), ("orphan", False), ("orphan", True)])
+def test_no_descendant_outlives_its_executor(cluster, kind, exits):
+    duration = f"90.{os.getpid()}{len(kind)}{exits:d}"
+    try:
+        run_query(cluster, start_descendant, COMMAND_PREFIXES[kind], duration, exits)
+    except livehist.LivehistError:
+        assert exits
+    wait_until(lambda: not any(duration in (item.info["cmdline"] or ()) for item in psutil.process_iter(["cmdline"])))
+
+
+def test_numba_directory_counts_as_scratch_space(cluster):
+    with pytest.raises(livehist.LivehistError, match="scratch_limit"):
+        run_query(cluster, fill_numba_directory)
+    walk_state = functools.partial(os.walk, cluster.state_directory)
+    wait_until(lambda: not any(name.endswith(".filler") for _, _, names in walk_state() for name in names))
