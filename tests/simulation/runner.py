@@ -146,6 +146,11 @@ class Simulation:
             check_invariants(self._world)
 
 
+def raise_job_error(*_, exc_info):
+    """A server would fail only the query, which would hide the exception or the violated rule."""
+    raise exc_info
+
+
 @contextlib.contextmanager
 def _patch_environment(world):
     """Replace the sources of time and randomness, and apply the scenario's sizes and limits."""
@@ -155,6 +160,7 @@ def _patch_environment(world):
         patch("secrets.token_hex", lambda byte_count: world.random.randbytes(byte_count).hex()),
         patch("livehist.master.leader.MAX_EXPIRY_INTERVAL_SECONDS", 1.0),
         patch("livehist.master.queries.retention.get_time", lambda: get_time() + world.skipped_seconds),
+        patch("livehist.control.job_errors.logger.error", raise_job_error),
         patch.object(Partial, "byte_count", property(get_nominal_size)),
         patch.multiple(logger, handlers=[TraceHandler(world)], propagate=False),
         *(patch(name, value) for name, value in world.scenario.limits.items()),

@@ -76,6 +76,7 @@ def test_exception_fails_one_query(monkeypatch, role, owner, name):
 
     monkeypatch.setattr("tests.simulation.runner.Scenario", build_scenario_without_faults)
     monkeypatch.setattr("tests.simulation.kernel.LivehistError", Exception)  # Its threads pass on only this class.
+    monkeypatch.setattr("tests.simulation.runner.raise_job_error", lambda *_, exc_info: None)
     monkeypatch.setattr(Scenario, "_build_query", build_valid_query)
     monkeypatch.setattr(Checker, "_check_status", accept_injected_failure)
     monkeypatch.setattr(owner, name, raise_once)
