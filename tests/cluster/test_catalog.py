@@ -87,8 +87,11 @@ def test_copy_under_a_second_name_needs_allow_duplicates(storage, client):
     assert list_values(client, "copies") == [1, 1]
 
 
-def test_identical_empty_files_form_a_valid_dataset(storage, client):
+def test_empty_files_form_a_valid_dataset_unless_one_is_a_copy(storage, client):
     copy_file(write_events(storage / "cern/empty/a.root", []), storage / "cern/empty/b.root")
+    with pytest.raises(RegistrationError, match=r"empty/b.root is a copy of empty/a.root"):
+        client.register_dataset("empty", "empty/*.root")
+    write_events(storage / "cern/empty/b.root", [])
     assert client.register_dataset("empty", "empty/*.root").file_count == 2
     assert list_values(client, "empty") == []
 

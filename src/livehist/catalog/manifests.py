@@ -134,7 +134,7 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
         originals = originals_by_fingerprint.setdefault(file.fingerprint, [])
         if original := next((other for other in originals if _have_equal_content(file, other)), None):
             problems.append(f"{file.name} is a copy of {original.name}; set allow_duplicates to count its events twice")
-        elif file.entry_count:
+        elif file.entry_count or ".root" in posixpath.basename(file.name):  # Empty Parquet files have no UUID.
             originals.append(file)
     return problems
 

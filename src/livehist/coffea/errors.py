@@ -37,6 +37,10 @@ _CLASS_BY_PHRASE = {
     " has no tree ": MissingTreeError,
     " is not a ROOT or Parquet file": FileFormatError,
     " is corrupt": FileFormatError,
+    # The file may be intact, so `skipbadfiles` does not skip it.
+    ": the scanner process ": RegistrationError,
+    " has an unsupported type: ": RegistrationError,
+    "; install livehist[": RegistrationError,
 }
 
 

@@ -18,7 +18,13 @@ import urllib3
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.http_credentials import build_authorization_headers
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
-from livehist.events.backends.retries import ThrottledError, TransientError, call_with_retries, compute_timeout
+from livehist.events.backends.retries import (
+    ServerError,
+    ThrottledError,
+    TransientError,
+    call_with_retries,
+    compute_timeout,
+)
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 
@@ -64,7 +70,7 @@ def _check_status(url: str, response: urllib3.BaseHTTPResponse) -> None:
     if status == HTTPStatus.TOO_MANY_REQUESTS:
         raise ThrottledError(f"HTTP status {status}", 0.0)
     if status >= 500 or status == HTTPStatus.REQUEST_TIMEOUT:
-        raise TransientError(f"HTTP status {status}")
+        raise ServerError(f"HTTP status {status}")
     raise ReadError(f"cannot read {strip_credentials(url)}: HTTP status {status}")
 
 

@@ -19,6 +19,10 @@ class TransientError(Exception):
     """A request failed, and may succeed if it is repeated."""
 
 
+class ServerError(TransientError):
+    """The server has answered with an error, which may concern only this file."""
+
+
 class ThrottledError(Exception):
     """The server is working, and asks for at least `delay_seconds` before the next request."""
 
@@ -38,10 +42,12 @@ class RetryPolicy:
 
 POLICY = RetryPolicy()
 # A circuit breaker: after a server has exhausted POLICY, each request gets one short attempt, until any succeeds.
+# A `ServerError` opens it only for its URL, and a slow server gets twice its longest response time.
 # Otherwise an outage would cost all retries once per chunk.
 OUTAGE_POLICY = RetryPolicy(attempt_count=1, base_timeout_seconds=1.0, max_throttled_seconds=0.0)
 OUTAGE_SECONDS = 30.0  # After the last failure.
-_outage_deadlines: dict[str, float] = {}  # By server.
+_outage_deadlines: dict[str, float] = {}  # By server or URL.
+_response_seconds: dict[str, float] = {}  # By server: the longest so far, without the time allowed for its bytes.
 # During an outage, a file whose request has timed out fails without a request for this long, whatever its chunk count.
 FILE_RETRY_SECONDS = 2.0
 _timeouts: dict[str, tuple[float, str]] = {}  # By URL: the time of the next request, and the message until then.
@@ -72,7 +78,8 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
     An attempt that misses its deadline is abandoned in its thread, so the deadline holds wherever a library blocks.
     """
     server = urlsplit(url).netloc
-    policy = OUTAGE_POLICY if time.monotonic() < _outage_deadlines.get(server, 0.0) else POLICY
+    is_open = any(time.monotonic() < _outage_deadlines.get(key, 0.0) for key in (server, url))
+    policy = OUTAGE_POLICY if is_open else POLICY
     retry_at, message = _timeouts.get(url, (0.0, ""))
     if policy is OUTAGE_POLICY and time.monotonic() < retry_at:
         raise ReadError(message)
@@ -80,11 +87,15 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
     started_at = time.monotonic()
 
     def attempt_request() -> T:
-        result = request()
+        attempted_at, result = time.monotonic(), request()
+        seconds = time.monotonic() - attempted_at - byte_count / policy.min_bytes_per_second
+        _response_seconds[server] = max(_response_seconds.get(server, 0.0), seconds)
         _outage_deadlines.pop(server, None)  # Also after the deadline, since the server may merely be slow.
+        _outage_deadlines.pop(url, None)
         return result
 
     timeout, failure_count, throttled_seconds = compute_timeout(byte_count, policy), 0, 0.0
+    timeout, is_outage = max(timeout, min(2 * _response_seconds.get(server, 0.0), compute_timeout(byte_count))), True
     while True:
         try:
             return start_call(attempt_request).result(timeout)
@@ -98,11 +109,11 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
         except (TimeoutError, TransientError) as error:
             if (failure_count := failure_count + 1) == policy.attempt_count:
                 reason = str(error) if isinstance(error, TransientError) else f"timed out after {timeout:.1f} s"
-                problem = f"in {failure_count} attempts: {reason}"
+                problem, is_outage = f"in {failure_count} attempts: {reason}", not isinstance(error, ServerError)
                 break
             delay_seconds = policy.backoff_seconds * (2**failure_count - 1)
         time.sleep(delay_seconds)
-    _outage_deadlines[server] = time.monotonic() + OUTAGE_SECONDS
+    _outage_deadlines[server if is_outage else url] = time.monotonic() + OUTAGE_SECONDS
     message = f"cannot read {strip_credentials(url)} {redact_message(problem, url)}"
     if time.monotonic() - started_at >= timeout:
         _timeouts[url] = time.monotonic() + FILE_RETRY_SECONDS, message

@@ -20,7 +20,7 @@ from XRootD.client.url import URL
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
-from livehist.events.backends.retries import TransientError, call_with_retries, compute_timeout, start_call
+from livehist.events.backends.retries import ServerError, TransientError, call_with_retries, compute_timeout, start_call
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
 
@@ -34,6 +34,7 @@ MAX_CONCURRENT_STAT_COUNT = 16
 IDLE_CLOSE_SECONDS = 2.0
 REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
 
+_ERROR_RESPONSE = 400  # errErrorResponse
 _IS_PROXY = 0x200  # kXR_attrProxy
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
@@ -67,7 +68,7 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_
         raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED:
         raise _NotAuthorizedError(f"cannot read {strip_credentials(url)}: {message}")
-    raise TransientError(message)
+    raise (ServerError if status.code == _ERROR_RESPONSE else TransientError)(message)
 
 
 def _encode_stamp(status: Any) -> bytes:

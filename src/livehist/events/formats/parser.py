@@ -32,7 +32,7 @@ def translate_errors(subject: str) -> Iterator[None]:
         *_, (frame, line_number) = traceback.walk_tb(error.__traceback__)
         module_name = frame.f_globals.get("__name__", "")
         is_defect = module_name.startswith("livehist.") and not isinstance(error, _INPUT_ERRORS)
-        if is_defect or isinstance(error, ImportError):
+        if is_defect or isinstance(error, ImportError | UnicodeEncodeError):
             origin = f"{module_name}, line {line_number}"
             raise InternalReadError(f"internal error while reading {subject}: {summary} ({origin})") from error
         raise ReadError(f"{subject} is corrupt: {summary}") from error

@@ -17,6 +17,11 @@ def parse_root_tree(file: SourceFile, tree: str) -> ParsedTree:
     if root_file.fEND > file.size:
         raise ReadError(f"{file.name} is truncated: it has {file.size} of {root_file.fEND} bytes")
     directory = root_file.root_directory
+    if not directory.fSeekKeys:
+        raise ReadError(
+            f"{file.name} was not closed, so it has no list of its trees; "
+            'open it with TFile::Open(path, "UPDATE") to recover what was saved'
+        )
     parent_path, _, name = tree.strip("/").rpartition("/")
     parent = directory.get(parent_path) if parent_path else directory
     if isinstance(parent, uproot.ReadOnlyDirectory) and name in parent:

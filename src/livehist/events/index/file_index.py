@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import re
 from collections.abc import Iterable
 
 import msgspec
@@ -14,7 +15,7 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, ReadRanges
 from livehist.events.cache.lru_cache import LruCache
 from livehist.events.index.block_ranges import BlockRange, is_shared
-from livehist.events.index.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Schema, Stream
+from livehist.events.index.schema import MAX_SCHEMA_COUNT, PAGE_CHECKSUM_SIZE, Branch, Layout, Schema, Stream
 from livehist.model.codec import Buffer
 
 # Raise it whenever a file gets other branches or types. A stored index of another version is rebuilt.
@@ -24,6 +25,7 @@ TYPE_REVISION = 1
 FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
 
+_SURROGATE = re.compile("[\udc80-\udcff]")
 _INTEGER = np.dtype("<i8")
 _CHECKSUM_BATCH_BYTES = 512 << 10
 
@@ -167,6 +169,25 @@ def _encode_integers(values: Iterable[int]) -> memoryview:
     return memoryview(np.fromiter(values, _INTEGER).tobytes())
 
 
+def _decode_latin1(text: str) -> str:
+    """uproot represents the bytes of a name that is not UTF-8 by surrogates, which cannot be stored."""
+    return text.encode(errors="surrogateescape").decode("latin-1") if _SURROGATE.search(text) else text
+
+
+def _decode_names(branch: Branch) -> Branch:
+    path, refusal = _decode_latin1(branch.path), _decode_latin1(branch.refusal)
+    if path != branch.path and branch.layout is Layout.UNINDEXED:
+        refusal = refusal or "has a name that is not UTF-8, and a type that only uproot reads"
+    return msgspec.structs.replace(
+        branch,
+        name=_decode_latin1(branch.name),
+        path=path,
+        counter=branch.counter and _decode_latin1(branch.counter),
+        members=tuple((_decode_latin1(field), _decode_latin1(name)) for field, name in branch.members),
+        refusal=refusal,
+    )
+
+
 class IndexBuilder:
     def __init__(self) -> None:
         self.branches: list[Branch] = []
@@ -201,7 +222,10 @@ class IndexBuilder:
         return EMBEDDED_OFFSET + len(self._embedded_baskets) - len(content)
 
     def build_index(self, fingerprint: bytes, tree: str) -> FileIndex:
-        encoded_branches = msgspec.msgpack.encode(self.branches)
+        try:
+            encoded_branches = msgspec.msgpack.encode(self.branches)
+        except UnicodeEncodeError:
+            encoded_branches = msgspec.msgpack.encode(list(map(_decode_names, self.branches)))
         return FileIndex(
             fingerprint=fingerprint,
             tree=tree,
