@@ -45,6 +45,7 @@ def test_seed_that_depends_on_earlier_calls_is_refused(project, initial_value, b
         ("self.x = self.x or np.random.default_rng(42).random(); return {self.x + random.random()}", 3),
         ("self.x = self.x or np.random.default_rng(); return {self.x.random()}", 3),
         ("self.x = self.x or np.random.default_rng(random.getrandbits(64)); return {self.x.random()}", 3),
+        ("self.x = random.SystemRandom(); return {np.random.default_rng(42).random()}", 1),
         ("self.x = np.random.default_rng(events.x[0]); return {self.x.random()}", 3),
     ],
 )

@@ -5,6 +5,7 @@ seed. Both are state, which is restored before each chunk.
 """
 
 import pickle
+import random
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
@@ -46,6 +47,7 @@ class SeedGuard:
         snapshot, changed_records = self._loader.snapshot, self._loader.list_changed_records()
         parts = list_reachable_objects([record.read_contents() for record in changed_records])
         generators = [part for part in parts if isinstance(part, GENERATOR_TYPES) and part not in snapshot]
+        generators = [item for item in generators if not isinstance(item, random.SystemRandom)]  # It has no state.
         generator_states, first_end_state = pickle.dumps(generators), self._dump_streams()
         self._loader.restore_records(kept_records=set(changed_records))
         start_state = self._dump_streams()
