@@ -11,3 +11,6 @@ directory stays with its code, since it is a cache. Memory files count as shared
 descriptors of an untraceable process, so under another account `memfd_create` fails with ENOSYS.
 
 **Test.** `tests/cluster/test_executor_limits.py`.
+
+A run of the isolation tests under the account `nobody` showed that the denial stopped every executor, since the lock of
+its read channel was a memory file. That lock is now a temporary file, and one test starts a cluster without privileges.

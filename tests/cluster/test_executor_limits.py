@@ -92,3 +92,26 @@ def test_numba_directory_counts_as_scratch_space(cluster):
         run_query(cluster, fill_numba_directory)
     walk_state = functools.partial(os.walk, cluster.state_directory)
     wait_until(lambda: not any(name.endswith(".filler") for _, _, names in walk_state() for name in names))
+
+
+UNPRIVILEGED_PROGRAM = """
+import os, sys, livehist
+
+def create_memory_file(events):
+    try:
+        return {os.memfd_create("file")}
+    except OSError as error:
+        return {error.strerror}
+
+with livehist.LocalCluster({"cern": sys.argv[1]}, 1) as cluster:
+    print(os.geteuid(), cluster.connect().submit(create_memory_file, {"dy": ["dy/*.root"]}).result(120).outputs)
+"""
+
+
+def test_unprivileged_worker_runs_analyses_without_memory_files(tmp_path, require_program):
+    prefix = [require_program("unshare"), "--map-user=1000", "--map-group=1000"]
+    if subprocess.run([*prefix, "true"]).returncode:
+        pytest.skip("this kernel does not permit user namespaces")
+    generate_dataset({"cern": tmp_path}, "dy", file_count=1, event_count=10)
+    output = subprocess.check_output([*prefix, sys.executable, "-c", UNPRIVILEGED_PROGRAM, tmp_path], text=True)
+    assert output == "1000 {'Function not implemented'}\n"

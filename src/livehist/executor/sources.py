@@ -3,6 +3,7 @@
 import fcntl
 import os
 import socket
+import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -60,7 +61,8 @@ class ReadChannel:
     def __init__(self, channel: BlockingChannel) -> None:
         self._channel = channel
         self._lock_by_pid: dict[int, threading.Lock] = {}  # A child must not inherit a lock that a thread holds.
-        self._lock_descriptor = os.memfd_create("read-channel")  # The file is not empty while a reply is due.
+        with tempfile.TemporaryFile() as file:  # It is not empty while a reply is due.
+            self._lock_descriptor = os.dup(file.fileno())
 
     @contextmanager
     def _acquire_channel(self) -> Iterator[None]:
