@@ -9,6 +9,7 @@ import pytest
 
 from livehist.errors import ReadError
 from livehist.master.leader import Leader
+from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
 from livehist.master.queries import committer
 from livehist.model.queries import Status
 from tests.simulation.checker import Checker
@@ -91,6 +92,22 @@ def test_node_with_a_hung_disk_gives_up_its_work(monkeypatch, role):
 
     monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 2.0)
     run_script(monkeypatch, hang_disk, master_count=3, options={"unavailable_timeout": 60})
+
+
+def test_query_ends_if_the_disk_of_every_submaster_stays_full(monkeypatch):
+    async def fill_disks(script):
+        await script.wait_for_coverage()
+        filled_at = script.world.kernel.now
+        for host in script.world.list_hosts("submaster"):
+            script.world.set_condition(("full disk", host), FAULT_SECONDS)
+        assert await script.wait_for_status(timeout=MIN_LOG_TIMEOUT_SECONDS + 10) is Status.INCOMPLETE
+        assert script.world.kernel.now >= filled_at + MIN_LOG_TIMEOUT_SECONDS
+        [reason] = script.state.missing_chunks_by_reason
+        assert "sub-master is full" in reason
+
+    # No seed has a fault that lasts this long, so the checker does not know this reason.
+    monkeypatch.setattr("tests.simulation.checker.check_missing_chunks", lambda *_: None)
+    run_script(monkeypatch, fill_disks)
 
 
 def test_query_that_only_a_drained_worker_could_start_fails(monkeypatch):

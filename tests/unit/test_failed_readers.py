@@ -106,6 +106,17 @@ def test_query_fails_if_every_chunk_crashes():
     assert [command.status for command in cluster.ends] == [Status.FAILED]
 
 
+@pytest.mark.parametrize(("is_oversized", "expected_count"), [(False, 3), (True, 5)])
+def test_chunk_that_lacks_memory_is_tried_at_every_worker(is_oversized, expected_count):
+    cluster = ScriptedCluster([["root"]], {"a": (5, ["root"])})
+    cluster.run_until(1, lambda *_: "queued")
+    failure, job, count = ChunkFailure(0, FailureKind.CRASH, "error", is_oversized=is_oversized), cluster.job, 0
+    while not job.availability.abandoned:
+        job.availability.record_failure(failure, cluster.machine.children["a"], job.ledger.owned, cluster.now)
+        count += 1
+    assert count == expected_count
+
+
 def test_reasons_of_many_missing_chunks_take_bounded_work(monkeypatch):
     monkeypatch.setattr(availability, "MAX_EXPLAINED_CHUNKS", 10)
     build_chunks, counts = ChunkPlan.build_chunks, []

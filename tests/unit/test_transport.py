@@ -132,6 +132,22 @@ async def test_payloads_arrive_intact_writable_and_aligned(tmp_path, use_tls):
                 assert not expected or array.ctypes.data % 8 == 0
 
 
+@run_on_event_loop
+async def test_peer_with_an_unverified_token_has_the_limits_of_an_unauthenticated_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("livehist.transport.listener.MAX_CONNECTIONS_PER_USER", 0)
+    monkeypatch.setattr("livehist.transport.listener.HANDSHAKE_TIMEOUT_SECONDS", 2.0)
+    hello = frames.encode_frame(frames.Hello("unverified", None))
+    request = frames.Envelope(codec.encode(Command("echo")), bytearray())
+    bulk = frames.encode_frame(frames.Envelope(request.message, bytearray(), frames.Bulk([1 << 20], None)))
+    async with EchoServer(tmp_path, False) as server:
+        server.user_by_token["unverified"] = ""
+        answers = await server.exchange_bytes(hello + frames.encode_frame(request))  # It is closed once it is idle.
+        assert list(map(type, answers)) == [frames.Accepted, frames.Envelope]
+        for data in (frames.PREFIX.pack(frames.MAGIC, frames.PROTOCOL_VERSION, frames.MAX_HELLO_BYTES + 1), bulk):
+            assert (await server.exchange_bytes(hello + data))[-1].error_type == "NotLeaderError"
+        assert len(server.requests) == 1
+
+
 @with_and_without_tls
 @run_on_event_loop
 async def test_striped_payload_reaches_the_handler_once(tmp_path, use_tls, monkeypatch):

@@ -17,6 +17,7 @@ from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.urls import strip_credentials
 
 MAX_CRASH_COUNT = 3
+MAX_OVERSIZED_COUNT = 12  # A chunk that lacks memory is tried at more workers, since their limits may differ.
 FINAL_READER_COUNT = 3  # The workers of each site at which a read fails in the final retry.
 FIRST_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 8.0
@@ -43,14 +44,14 @@ class Availability:
         self.excluded_by_site: dict[str, BitMap] = {}
         self.readable = BitMap()
         self.blocked = BitMap()
-        self.abandoned = BitMap()  # Crashed MAX_CRASH_COUNT times.
+        self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times.
         self.blocked_since = math.inf
         self._plan = plan
         self._urls = set(filter(is_url, plan.chunks_by_replica))
         self._failed: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))
         self._excluded: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))  # Not being retried.
         self._failed_chunks = BitMap()
-        self._unfinished_count = 0
+        self._unfinished_count = self._worker_count = 0
         self._usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
         self._unstartable_sites: set[str] = set()
@@ -76,7 +77,7 @@ class Availability:
         self._failed_chunks.add(index)
         self._topology_version = None
         if failure.kind is not FailureKind.READ:
-            self._record_crash(index, site)
+            self._record_crash(failure, site)
             return
         if index not in (failed := self._failed[failure.replica][site.name]):
             self._backoff_started_at = now
@@ -156,10 +157,10 @@ class Availability:
         chunks_by_reason[f"no {'replica' if self.local_by_site else 'worker'} is reachable"] |= others & unreachable
         return {reason: group for reason, group in chunks_by_reason.items() if group}
 
-    def _record_crash(self, index: int, site: Child) -> None:
-        """The last attempt, and any that has no further worker at `site`, goes to another site."""
-        (sites := self._crash_sites[index]).append(site.name)
-        if len(sites) >= MAX_CRASH_COUNT:
+    def _record_crash(self, failure: ChunkFailure, site: Child) -> None:
+        """The third attempt, and any that has no further worker at `site`, goes to another site."""
+        (sites := self._crash_sites[index := failure.chunk_index]).append(site.name)
+        if len(sites) >= max(MAX_CRASH_COUNT, min(MAX_OVERSIZED_COUNT, self._worker_count) * failure.is_oversized):
             self.abandoned.add(index)
         elif sites.count(site.name) >= min(MAX_CRASH_COUNT - 1, site.active_worker_count):
             self._crashed_by_site[site.name].add(index)
@@ -202,6 +203,7 @@ class Availability:
             name: (replicas & site.capacity.servers_by_root.keys()) | self._urls for name, site in sites.items()
         }
         working_sites = [name for name, site in sites.items() if site.slot_count]
+        self._worker_count = sum(len(site.capacity.slots_by_worker) for site in sites.values())
         readers = [name for name in working_sites if name not in self._unstartable_sites] or working_sites
         replicas_by_reader = {name: replicas_by_site[name] for name in readers}
         reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())

@@ -32,6 +32,7 @@ class ClusterJob(PlannedJob):
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
         self.finish_seconds = math.inf  # Until its last chunk ends, according to the latest plan.
+        self.unloggable_since = math.inf  # No site with workers has been able to log a batch since then.
         self.is_ending = False
 
     @property

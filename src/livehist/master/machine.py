@@ -28,6 +28,7 @@ MAX_ATTACH_SECONDS = 4.0
 MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
 MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
+MIN_LOG_TIMEOUT_SECONDS = 60.0  # Ending the query discards the outputs that wait for space.
 
 
 @dataclass(slots=True)
@@ -111,6 +112,7 @@ class MasterMachine(Parent[ClusterJob]):
             if self._prepare_job(job, now):
                 self._fail_if_unstartable(job, now)
                 self._end_if_blocked(job, now)
+                self._end_if_unloggable(job, now)
                 self._plan_job(job, now)
 
     def fail_job(self, job_id: str, error: Exception) -> None:
@@ -325,6 +327,16 @@ class MasterMachine(Parent[ClusterJob]):
         timeout = job.spec.options.unavailable_timeout if self.may_time_out and job.may_time_out(now) else math.inf
         if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
+
+    def _end_if_unloggable(self, job: ClusterJob, now: float) -> None:
+        """End the query as incomplete once no sub-master with workers has been able to log a batch for the timeout."""
+        names = sorted(job.availability.local_by_site)
+        reports = (self.children[name].report.job_reports.get(job.spec.id) for name in names)
+        is_unloggable = names and job.ledger.owned and all(report and report.has_log_error for report in reports)
+        job.unloggable_since = min(job.unloggable_since, now) if is_unloggable else math.inf
+        if now - job.unloggable_since >= max(job.spec.options.unavailable_timeout, MIN_LOG_TIMEOUT_SECONDS):
+            reason = f"the disk of the sub-master is full or failing at each site with workers: {', '.join(names)}"
+            self._end_query(EndQuery(job, Status.INCOMPLETE, None, {reason: job.ledger.owned.copy()}))
 
     def _find_startup_error(self, job: ClusterJob, site: str) -> str | None:
         job_report = self.children[site].report.job_reports.get(job.spec.id)

@@ -62,6 +62,7 @@ class JobReport(Struct, array_like=True):
     backlog: Backlog | None = None
     is_collecting: bool = False
     flush_seconds: float = 0.0
+    has_log_error: bool = False  # The sub-master's disk has refused the last batch.
 
 
 class WaitReason(StrEnum):

@@ -118,6 +118,7 @@ class ChunkFailure(Struct, frozen=True):
     kind: FailureKind
     message: str
     replica: str = ""
+    is_oversized: bool = False  # A worker with more memory may succeed.
 
 
 class Usage(Struct, array_like=True):

@@ -142,7 +142,8 @@ class SubmasterMachine:
             self._report_job(merge.job_id)
 
     def finish_logging(self, batch: Batch) -> None:
-        self._release_batch(batch)
+        if outbox := self._release_batch(batch):
+            outbox.has_log_error = False
 
     def fail_logging(self, batch: Batch, partial: Partial, now: float) -> None:
         """Keep `partial` in memory until the disk accepts it."""
@@ -150,11 +151,12 @@ class SubmasterMachine:
             outbox.batches.remove(batch)
             outbox.buffer.add_partial(partial)
             outbox.buffer.request_flush()
-            outbox.retry_at = now + RETRY_SECONDS
+            outbox.retry_at, outbox.has_log_error = now + RETRY_SECONDS, True
 
     def finish_delivery(self, batch: Batch, receipt: Receipt | None, now: float) -> None:
         """`receipt` is None if the outcome is unknown."""
         if outbox := self._release_batch(batch):
+            outbox.has_log_error = False
             if receipt is None:
                 outbox.retry_at = now + RETRY_SECONDS
             elif receipt.is_accepted:
@@ -296,6 +298,7 @@ class SubmasterMachine:
             finished=outbox.compute_coverage(),
             ready_bytes=outbox.buffer.ready_bytes,
             is_final=True,
+            has_log_error=outbox.has_log_error,
             is_sending=outbox.buffer.is_due or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):

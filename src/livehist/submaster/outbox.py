@@ -38,6 +38,7 @@ class Outbox:
         self.buffer = MergeBuffer(job_id)
         self.batches: list[Batch] = []
         self.retry_at = -math.inf
+        self.has_log_error = False
         self.reason = FlushReason.FINAL  # These two describe the next batch.
         self.collected_bytes = 0
 

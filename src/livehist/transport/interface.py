@@ -58,7 +58,10 @@ class Handler(Protocol):
         """Answer a call. The handler owns `request.payload`, which is writable and 8-byte aligned."""
 
     async def authenticate_user(self, token: str) -> str:
-        """Return the user that `token` belongs to, or raise. Called for every request of a client."""
+        """Return the user that `token` belongs to, or raise. Called for every request of a client.
+
+        An empty name says that the token cannot be verified now. Its peer keeps the limits of an unauthenticated one.
+        """
 
 
 class Network(Protocol):

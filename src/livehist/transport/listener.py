@@ -10,7 +10,14 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
-from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, ProtocolError, UnavailableError
+from livehist.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    LivehistError,
+    NotLeaderError,
+    ProtocolError,
+    UnavailableError,
+)
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
@@ -37,6 +44,7 @@ _ACCEPT_RETRY_SECONDS = 0.1
 class _Session:
     connection: Connection
     token: str | None = None  # None for a node.
+    is_verified: bool = False  # It is a node, or its token has been accepted at least once.
     user_streams: set[Stream] = field(default_factory=set)  # All streams of its user.
     transfer_id: bytes = b""  # The last striped payload that used this connection.
 
@@ -126,7 +134,6 @@ class Listener:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 session.token = await self._authenticate(session)
-            self._unauthenticated_streams.pop(session.connection.stream, None)
             while True:
                 await self._serve_frame(session)
         except Exception as error:
@@ -144,11 +151,23 @@ class Listener:
         if not isinstance(hello, Hello):
             raise ProtocolError(f"expected Hello, received {type(hello).__name__}")
         if hello.token is not None:
-            self._admit_user(session, await self._handler.authenticate_user(hello.token))
-        elif not connection.stream.has_peer_certificate and not self._is_cluster_secret(hello.cluster_secret):
+            await self._identify_user(session, hello.token)
+        elif connection.stream.has_peer_certificate or self._is_cluster_secret(hello.cluster_secret):
+            self._mark_verified(session)
+        else:
             raise AuthenticationError("the caller has no token, node certificate or valid cluster_secret")
         await connection.send_frame(Accepted(), HANDSHAKE_TIMEOUT_SECONDS)
         return hello.token
+
+    async def _identify_user(self, session: _Session, token: str) -> str:
+        if (user := await self._handler.authenticate_user(token)) and not session.is_verified:
+            self._admit_user(session, user)
+            self._mark_verified(session)
+        return user
+
+    def _mark_verified(self, session: _Session) -> None:
+        session.is_verified = True
+        self._unauthenticated_streams.pop(session.connection.stream, None)
 
     def _admit_user(self, session: _Session, user: str) -> None:
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -164,9 +183,12 @@ class Listener:
 
     async def _serve_frame(self, session: _Session) -> None:
         connection = session.connection
-        body_size = await connection.receive_prefix(timeout=None)
+        body_size = await connection.receive_prefix(None if session.is_verified else HANDSHAKE_TIMEOUT_SECONDS)
         is_node = session.token is None
-        user = None if session.token is None else await self._handler.authenticate_user(session.token)
+        user = None if session.token is None else await self._identify_user(session, session.token)
+        if user == "":
+            await self._serve_unverified_frame(connection, body_size, user)
+            return
         match await connection.receive_body(body_size, TRANSFER_TIMEOUT_SECONDS):
             case OneWay(message) if is_node:
                 self._deliver_message(message)
@@ -184,6 +206,15 @@ class Listener:
                     await self._answer_request(connection, message, content, user)
             case frame:
                 raise ProtocolError(f"this {type(frame).__name__} frame is not permitted on this connection")
+
+    async def _serve_unverified_frame(self, connection: Connection, body_size: int, user: str) -> None:
+        if body_size <= frames.MAX_HELLO_BYTES:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                frame = await connection.receive_body(body_size, HANDSHAKE_TIMEOUT_SECONDS)
+            if isinstance(frame, Envelope) and frame.message is not None and frame.bulk is None:
+                await self._answer_request(connection, frame.message, frame.inline_payload, user)
+                return
+        raise NotLeaderError("this master does not lead, so it accepts only small requests")
 
     def _deliver_message(self, message: bytes) -> None:
         try:

@@ -80,7 +80,8 @@ class RunSupervisor:
         result = RunResult(usage=Usage(chunk_count=self._position + 1))
         if self.termination is Termination.OVERSIZED or exit_code in (-signal.SIGSYS, MEMORY_ERROR_EXIT_CODE):
             reason = f"it exceeded the memory limit of {self._settings.memory_limit_bytes >> 20} MiB"
-            result.failures, result.is_oversized = [failures.build_crash_failure(chunk, reason)], True
+            failure = msgspec.structs.replace(failures.build_crash_failure(chunk, reason), is_oversized=True)
+            result.failures, result.is_oversized = [failure], True
         elif exit_code == -signal.SIGXFSZ:
             self._executor.has_exceeded_scratch_limit = True
             result.failures = [failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)]
