@@ -1,6 +1,7 @@
 """Where numba's meaning of Python differs, a compiled loop gives Python's value or raises."""
 
 import itertools
+import math
 
 import awkward as ak
 import hist
@@ -114,6 +115,9 @@ def test_numba_helper_has_checked_arithmetic_and_indexes(decorate):
         (lambda lists: lists[0] is lists[0], ak.Array([[1]]), TypingError),
         (lambda values: str(values[0]), ak.Array([1.5, None]), TypingError),
         (lambda values: values[0], [2**53 + 1, 0.5], OverflowError),
+        (lambda value: [value] == [2.0**53], 2**53 + 1, OverflowError),
+        (lambda value: len(range(-value, value, value)), 2**62, OverflowError),
+        (lambda value: math.gcd(value, 0), -(2**63), OverflowError),
     ],
 )
 def test_operation_without_pythons_value_is_refused(function, argument, error_type):

@@ -141,6 +141,7 @@ def test_event_weight_applies_to_each_object():
         ("trigger & nMuon > 1", "&& and"),
         ("nMuon > 1 & trigger", "&& and"),
         ("nMuon > 1 | nJet", "&& and"),
+        ("count(Muon_pt > 30)", "use sum"),
         ("Muon_pt ^ 2", "not supported"),
         ("print(1)", "not a valid call"),
         ("sqrt(1, Muon_pt)", "not a valid call"),

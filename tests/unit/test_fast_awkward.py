@@ -369,3 +369,9 @@ def test_optional_indexes_select_from_their_own_event_of_a_masked_array():
             ]
             with install_fast_paths():
                 assert masked[selection].tolist() == expected
+
+
+def test_nested_selection_with_missing_lists_selects_from_its_own_event():
+    values = ak.Array([[[1, 2]], [[3, 4], [5], [6]]])
+    with install_fast_paths():
+        assert values[ak.Array([None, [[1], None, [0]]])].tolist() == [None, [[4], None, [6]]]

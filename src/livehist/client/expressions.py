@@ -17,6 +17,7 @@ from livehist.events.decoding.formulas import COMMON_OPERATORS
 
 MAX_EXPRESSION_LENGTH = 4000
 
+_CONDITIONS = ast.Compare, ast.BoolOp, ast.Not, ast.Invert
 _NOT_TRANSLATION = "~+~"  # Unlike `not`, it has the precedence of C's `!`.
 
 _OPERATORS: dict[type[ast.AST], Any] = COMMON_OPERATORS | {
@@ -173,6 +174,8 @@ def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
             return _compile_comparison(node)
         case ast.Subscript(operand, ast.Constant(int(index))):
             return _compile_call(partial(_reduce_lists, lambda lists: ak.firsts(lists[:, index:]), operand), [operand])
+        case ast.Call(ast.Name("count"), [operand]) if any(isinstance(item, _CONDITIONS) for item in ast.walk(operand)):
+            raise ValueError("count counts all objects; use sum to count those that pass a condition")
         case ast.Call(ast.Name(name), [operand], []) if name in _REDUCERS:
             reduce = partial(_reduce_lists, partial(_REDUCERS[name], axis=-1), operand)
             return _compile_call(reduce, [operand], is_condition=name in ("any", "all"))

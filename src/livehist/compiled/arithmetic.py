@@ -220,6 +220,7 @@ class CheckedLower(lowering.Lower):
             return self._unchecked_context.compile_internal(self.builder, _build_dict, result_type(pairs_type), [pairs])
         if (operation := find_operation(function, [operand.type for operand in operands])) is None:
             self._check_container_operands(function, operands, result_type)
+            self._check_integer_arguments(getattr(function, "typing_key", None), operands)
             result = super().lower_expr(result_type, expression)
             receiver = getattr(function, "this", None)
             if isinstance(receiver, types.DictType):  # `get` unifies with its default.
@@ -228,6 +229,15 @@ class CheckedLower(lowering.Lower):
         operands = list(map(self.context.emitter.unwrap_operand, operands))
         result = operation.emit(self.context.emitter, operation.function, operands, operation.result_type)
         return self.context.cast(self.builder, result, operation.result_type, result_type)
+
+    def _check_integer_arguments(self, function: Any, operands: list[Operand]) -> None:
+        """numba's `range` subtracts its bounds in int64, and its `math.gcd` takes absolute values in int64."""
+        if function not in (range, math.gcd) or len(operands) < 2:
+            return
+        emitter = self.context.emitter
+        first, second = (emitter.widen_integer(emitter.unwrap_operand(operand)) for operand in operands[:2])
+        for value in [self.builder.sub(second, first)] if function is range else [first, second]:
+            emitter.narrow_integer(emitter.emit_abs(value), types.int64)
 
     def lower_setitem(self, container: Any, key: Any, value: Any, signature: Any) -> Any:
         variables = [key, value] if isinstance(signature.args[0], types.DictType) else [value]
@@ -252,7 +262,7 @@ class CheckedLower(lowering.Lower):
             self._check_comparison(operands[1], _list_item_types(operands[0].type))
         elif isinstance(receiver, types.List | types.BaseTuple) and operands:  # `count`, `index` and `remove`.
             self._check_comparison(operands[0], _list_item_types(receiver))
-        elif function in COMPARISONS and isinstance(operands[0].type, types.BaseTuple):
+        elif function in COMPARISONS and isinstance(operands[0].type, types.BaseTuple | types.List):
             for first, second in itertools.permutations(operands):
                 self._check_comparison(first, [second.type])
 
@@ -281,5 +291,10 @@ class CheckedLower(lowering.Lower):
                 items = self.context.emitter.unpack_tuple(operand)
                 for item, item_type in zip(items, _list_item_types(other_type), strict=False):
                     self._check_comparison(item, [item_type])
+            elif isinstance(operand.type, types.List) and isinstance(other_type, types.List):
+                if operand.type.dtype != other_type.dtype:
+                    values = listobj.ListInstance(self.context, self.builder, operand.type, operand.value)
+                    with cgutils.for_range(self.builder, values.size) as loop:
+                        self._check_comparison(Operand(values.getitem(loop.index), values.dtype), [other_type.dtype])
             elif _is_compared_as_float(operand.type, other_type):
                 self.context.emitter.check_exact_as_float(operand)

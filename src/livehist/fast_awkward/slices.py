@@ -144,6 +144,13 @@ def select_optional_items(self: Any, slicestarts: Any, slicestops: Any, slicecon
     They are not if the array has missing lists, as after `events.mask[cut]`.
     """
     check_supported(type(slicecontent) in (IndexedOptionArray, ListOffsetArray) and self._backend is indexes.BACKEND)
+    if slicecontent.is_option and slicecontent.content.is_list and slicestarts.length == self.length:
+        # A missing list of the selection arrives as an empty one, and awkward expects its partner to be empty too.
+        starts, stops = self._starts.data, self._stops.data[: self.length]
+        if (is_skipped := (slicestarts.data == slicestops.data) & (starts != stops)).any():
+            new_stops = Index(np.where(is_skipped, starts, stops))
+            lists = ListArray(self._starts, new_stops, self._content, parameters=self._parameters)
+            return lists._getitem_next_jagged(slicestarts, slicestops, slicecontent, tail)
     check_supported(not np.array_equal(np.append(slicestarts.data, slicecontent.length), np.append(0, slicestops.data)))
     lists = _pack_selection(ListArray(slicestarts, slicestops, slicecontent))
     return self._getitem_next_jagged(lists.starts, lists.stops, lists.content, tail)
