@@ -14,6 +14,7 @@ from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
 from livehist.scheduling.priorities import Priorities
 from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
+from tests.unit.test_submaster_machine import grant_chunks, start_site
 
 
 def build_planned_job(priority, chunk_count=1):
@@ -42,6 +43,19 @@ def test_trials_that_wait_for_data_do_not_starve_the_planning_of_a_long_job():
             planner.plan_job(job, [Candidate("a", 1, readable, BitMap())], readable, {}, now)
             times += [now] * (job is long_job)
     assert len(times) >= 5
+
+
+@pytest.mark.parametrize(
+    ("slowdowns", "expected_counts"), [((10, 1, 1), [0, 4]), ((1, 1, 1), [4, 0]), ((10, 9, 9), [4, 0])]
+)
+def test_starved_worker_only_serves_its_files(slowdowns, expected_counts):
+    machine, workers = start_site("abc", slot_count=4)
+    for child, slowdown in zip(machine.packetizer.children.values(), slowdowns, strict=True):
+        child.report.cpu_slowdown = slowdown
+    machine.tick(0.0)
+    spec, plan = build_job("aaaa")
+    grant_chunks(machine, workers, spec, plan.chunks, now=0.0, chunk_seconds=0.001)
+    assert [len(workers[0].assigned), len(workers[1].assigned | workers[2].assigned)] == expected_counts
 
 
 def test_overdue_chunk_is_eventually_duplicated_at_a_busy_site():

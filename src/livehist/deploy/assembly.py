@@ -26,6 +26,7 @@ from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.cluster_identity import load_cluster_id, save_cluster_id
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
+from livehist.system.cpu_slowdown import CpuSlowdown
 from livehist.system.disk_reserve import maintain_ballast
 from livehist.system.disk_watchdog import DiskWatchdog
 from livehist.transport.interface import Handler, Network
@@ -157,6 +158,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
         is_disk_hung=watchdog.is_hung,
+        measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
     )
     (pool,) = pools
     resources.push_async_callback(pool.close)

@@ -149,6 +149,7 @@ class Report(Message):
     capacity: Capacity | None = None
     partials: dict[str, bytes] = {}
     executor_job_ids: list[str] = []
+    cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.
     cluster_id: str = ""
 
 

@@ -13,6 +13,7 @@ WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.
 SLOWDOWN_FACTOR = 3.0  # A run, read or delivery is slow if it takes this multiple of its estimate,
 GRACE_SECONDS = 0.5  # plus this.
 STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
+STARVED_SLOWDOWN = 6.0  # Of a worker's daemon, by other programs. It must also be slow among the site's workers.
 SLOW_ROOT_RETRY_SECONDS = 60.0
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 

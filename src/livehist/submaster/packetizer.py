@@ -1,6 +1,7 @@
 """The part of a sub-master that assigns packets to its workers."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -32,6 +33,7 @@ class Packetizer(OutputCollector):
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
         self._failure_events: list[JobEvents] = []
+        self._starved_workers: set[str] = set()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
         self._failure_events.append(JobEvents(job_id, failures=[build_job_failure(job_id, error)]))
@@ -92,6 +94,7 @@ class Packetizer(OutputCollector):
 
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
+        self._find_starved_workers()
         for job in self._planner.iter_due_jobs(now):
             with self.isolate_errors(job.spec.id):
                 self._plan_job(job, now)
@@ -169,7 +172,9 @@ class Packetizer(OutputCollector):
     def _plan_exclusive_roots(self, job: SiteJob, indexes_by_root: dict[str, list[int]]) -> None:
         """Let the chunks on a single worker's disk start before the job is next planned."""
         for root, indexes in indexes_by_root.items():
-            if len(workers := self.locality.workers_by_root.get(root, {})) == 1:
+            if len(workers := self.locality.workers_by_root.get(root, {})) == 1 and self._starved_workers.isdisjoint(
+                workers
+            ):
                 job.planned[next(iter(workers))] |= BitMap(indexes) - job.chunk_failures.chunks
 
     def _plan_job(self, job: SiteJob, now: float) -> None:
@@ -206,11 +211,26 @@ class Packetizer(OutputCollector):
             if worker.slot_count and not job.startup_failures.is_in_backoff(name, now):
                 local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
                 candidates.append(build_candidate(worker, local, nearby[name], now))
+        candidates = [item for item in candidates if not self._should_only_serve(job, item)] or candidates
         exclusions = job.chunk_failures.compute_exclusions([item.name for item in candidates], job.ledger.owned, now)
         for candidate in candidates if exclusions else ():
             candidate.excluded = exclusions[candidate.name]
             candidate.local -= candidate.excluded
         return candidates
+
+    def _find_starved_workers(self) -> None:
+        slowdowns = {name: worker.report.cpu_slowdown for name, worker in self.children.items()}
+        median = statistics.median_low(slowdowns.values() or [1.0])
+        limit = max(constants.SLOWDOWN_FACTOR * median, constants.STARVED_SLOWDOWN)
+        self._starved_workers = {name for name, slowdown in slowdowns.items() if slowdown > limit}
+
+    def _should_only_serve(self, job: SiteJob, candidate: Candidate) -> bool:
+        """Return whether a starved worker would spend less time on serving its chunks than on processing them."""
+        if candidate.name not in self._starved_workers or job.chunk_failures.chunks:  # It may be the only reader.
+            return False
+        weight, estimate = job.table.sum_weights(candidate.local & job.ledger.owned), job.estimator.estimate
+        excess_seconds = weight * (estimate.transfer_seconds_per_weight - estimate.seconds_per_weight)
+        return excess_seconds < constants.WORKER_MOVE_SECONDS
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
         """Return the chunks of a slow root that have other replicas. The master grants them without it."""

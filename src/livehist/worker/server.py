@@ -59,6 +59,7 @@ class WorkerServer:
         create_executors: Callable[[FetchArtifacts], Executors],
         column_cache_bytes: int = 0,
         is_disk_hung: Callable[[], bool] = bool,
+        measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
     ) -> None:
         capacity = Capacity(
             site, {name: slot_count}, {root: [address] for root in file_service.root_names}, column_cache_bytes
@@ -66,6 +67,7 @@ class WorkerServer:
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile
+        self._measure_cpu_slowdown = measure_cpu_slowdown
         self._is_disk_hung = is_disk_hung
         self._network = network
         self._file_service = file_service
@@ -136,6 +138,7 @@ class WorkerServer:
             match command:
                 case Send(address, message):
                     if isinstance(message, Report):
+                        message.cpu_slowdown = self._measure_cpu_slowdown()
                         message.executor_job_ids = self._executors.list_job_ids()
                         self._unanswered_report = self._unanswered_report or message
                     self._network.send(address, message)
