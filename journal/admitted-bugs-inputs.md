@@ -1,0 +1,17 @@
+# Admitted faults of inputs, and what became of them
+
+Earlier entries and the user documents admitted these. A model went through them after the other input bugs were fixed.
+
+| Admitted fault | Outcome |
+| --- | --- |
+| A large file is hashed only after its registration, so earlier corruption becomes its content | [Fixed](bug-unhashed_file_corruption_accepted.md) for registration and refresh. |
+| A large file that is passed straight to `submit` is never hashed | No fix. A first hash of a corrupt file is as wrong as a first read, so hashing during the submission would only shorten the window. Registering the file closes it. |
+| A defect of livehist, or of a library, looks like corruption, and `skipbadfiles` skips an intact file | [Fixed](bug-intact_file_skipped_as_corrupt.md) for every case that was found. A library's exception for an intact file cannot be told from one for a corrupt file; the file is then [named in the query](bug-skipped_files_not_recorded.md). |
+| A `data_server_count` that is too low hides a disconnected data server | No fix, and small: the count must equal the connected servers, so a wrong one fails every glob while all are up. A redirector does not report the servers that it has lost. |
+| One unreachable storage root fails a registration | No bug. Only that root knows whether it has matching files, and the call changes nothing. Queries on named files [do not need it](bug-storage_server_outage_blocks_named_files.md). |
+| A basket or row group that exceeds an executor's memory cannot be read | No bug: it is a documented limit, since such a block is compressed as a whole. Nothing is omitted silently. |
+| URLs under no storage root are read with the worker's credentials | [Fixed](bug-bearer_token_sent_to_any_xrootd_host.md). |
+| `Runner` skips files for which coffea raises | No bug. With `skipbadfiles`, it also skips a file that lacks the tree. That is documented, warned of and stored with the query. The comparison was not run again. |
+| Data that is unreachable at submission gives an error, or `skipped_files`, instead of missing ranges | No bug: the entry count of a file that cannot be opened is unknown, so it has no range. The omission is now [stored](bug-skipped_files_not_recorded.md). |
+| A glob does not find a file that exists only under an HTTP root | [Fixed](bug-glob_omits_files_under_http_root.md) for registered files. HTTP cannot list any other, so the call warns. |
+| A refresh does not read a text file list again | No bug: it repeats the stored patterns, and the list is on the first client's machine. The manual now says so. |
