@@ -11,6 +11,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.model.chunks import ChunkPlan
 from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
+from livehist.model.files import FriendPart
 from livehist.model.queries import ChunkFailure, FailureKind, QueryOptions, Status, Usage
 from livehist.submaster.startup_failures import SITE_ERROR_SECONDS, StartupFailures
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
@@ -78,6 +79,15 @@ def test_chunks_that_fail_at_one_site_go_to_another(kind, roots):
     cluster.run_until(60, lambda site, _: kind if site == "b" else "saved")
     assert (cluster.ends, len(cluster.job.ledger.owned)) == ([], 0)
     assert any(site == "b" for _, site, _ in cluster.attempts)
+
+
+def test_chunk_with_a_friend_that_fails_where_it_is_stored_goes_to_another_site():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, [])})
+    [chunk] = cluster.job.plan.chunks
+    file = replace(chunk.file, friends=(FriendPart("friend", chunk.file, 0),))
+    cluster.job.set_plan(ChunkPlan({"data": [file]}))
+    cluster.run_until(60, lambda site, _: FailureKind.READ if site == "a" else "saved")
+    assert (cluster.ends, len(cluster.job.ledger.owned)) == ([], 0)
 
 
 def test_chunk_is_missing_once_several_workers_of_every_site_have_failed_after_the_timeout():

@@ -31,8 +31,8 @@ _ChunksByReplicaAndSite = defaultdict[str, defaultdict[str, BitMap]]
 class Availability:
     """A failed read counts against one pair of replica and site. A site gives each retry to another worker.
 
-    The readers of a replica are the sites that store it, or all sites if none of those can run the job. A replica has
-    failed for a chunk once it has failed at all of its readers. After `refresh`:
+    The readers of a replica are the sites that store it, or all sites if none of those can run the job or the chunk
+    has friends. A replica has failed for a chunk once it has failed at all of its readers. After `refresh`:
 
     - `local_by_site`: the chunks that a site's workers can read without leaving the site;
     - `excluded_by_site`: the `readable` chunks that a site must not get, because they have failed there;
@@ -51,6 +51,7 @@ class Availability:
         self._failed: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))
         self._excluded: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))  # Not being retried.
         self._failed_chunks = BitMap()
+        self._chunks_with_friends = BitMap()  # Failed ones. The cause may be one site's link to a friend.
         self._unfinished_count = self._worker_count = 0
         self._usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
@@ -82,6 +83,8 @@ class Availability:
         if index not in (failed := self._failed[failure.replica][site.name]):
             self._backoff_started_at = now
             failed.add(index)
+            if self._plan.build_chunks(BitMap([index]))[0].file.friends:
+                self._chunks_with_friends.add(index)
         if self._is_in_final_retry(remaining):
             self._final_failure_counts[key := (index, failure.replica, site.name)] += 1
             if self._final_failure_counts[key] < min(FINAL_READER_COUNT, site.active_worker_count):
@@ -207,9 +210,11 @@ class Availability:
         readers = [name for name in working_sites if name not in self._unstartable_sites] or working_sites
         replicas_by_reader = {name: replicas_by_site[name] for name in readers}
         reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())
-        usable = _subtract_chunks(self._plan.chunks_by_replica, _intersect_readers(self._excluded, replicas_by_reader))
+        usable = _subtract_chunks(
+            self._plan.chunks_by_replica, self._intersect_readers(self._excluded, replicas_by_reader)
+        )
         healthy = self.readable = self._unite_chunks(usable, reachable)
-        if failed := _intersect_readers(self._failed, replicas_by_reader):
+        if failed := self._intersect_readers(self._failed, replicas_by_reader):
             healthy = self._unite_chunks(_subtract_chunks(usable, failed), reachable)
         slow_roots = reachable.intersection(itertools.chain(*self._slow_roots_by_site.values()))
         fast = self._unite_chunks(usable, reachable - slow_roots if slow_roots else ())
@@ -224,6 +229,20 @@ class Availability:
         self._exclude_crashed_chunks(readers)
         return healthy
 
+    def _intersect_readers(
+        self, chunks: _ChunksByReplicaAndSite, replicas_by_site: dict[str, set[str]]
+    ) -> dict[str, BitMap]:
+        """Return, by replica, the chunks that `chunks` has for all readers of that replica."""
+        shared = {}
+        for replica, chunks_by_site in chunks.items() if replicas_by_site else ():
+            local_sites = [name for name, replicas in replicas_by_site.items() if replica in replicas]
+            at_local_sites, at_all_sites = (
+                functools.reduce(operator.and_, map(chunks_by_site.__getitem__, names))
+                for names in (local_sites or replicas_by_site, replicas_by_site)
+            )
+            shared[replica] = (at_local_sites - self._chunks_with_friends) | at_all_sites
+        return shared
+
     def _exclude_crashed_chunks(self, readers: list[str]) -> None:
         """Exclude each chunk from the sites at which it has crashed, unless no other reader can take it."""
         if self._crashed_by_site:
@@ -235,15 +254,6 @@ class Availability:
 
     def _unite_chunks(self, chunks_by_replica: Mapping[str, BitMap], replicas: Iterable[str]) -> BitMap:
         return BitMap().union(*map(chunks_by_replica.__getitem__, replicas)) - self.abandoned
-
-
-def _intersect_readers(chunks: _ChunksByReplicaAndSite, replicas_by_reader: dict[str, set[str]]) -> dict[str, BitMap]:
-    """Return, by replica, the chunks that `chunks` has for all readers of that replica."""
-    shared = {}
-    for replica, chunks_by_site in chunks.items() if replicas_by_reader else ():
-        readers = [name for name, replicas in replicas_by_reader.items() if replica in replicas] or replicas_by_reader
-        shared[replica] = functools.reduce(operator.and_, map(chunks_by_site.__getitem__, readers))
-    return shared
 
 
 @functools.lru_cache(MAX_REASON_COUNT)

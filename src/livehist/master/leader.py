@@ -23,6 +23,7 @@ from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.history import History
+from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
@@ -259,7 +260,7 @@ class Leader:
                 self._network.send(site.report.address, PreloadArtifacts(artifacts))
 
     def _send_plan_keys(self) -> None:
-        message = PreloadPlans(self._runner.list_plan_keys())
+        message = PreloadPlans(take_page(self._runner.list_plan_keys()))
         for replica in self._blobs.replicas:
             if replica.address != self._settings.address:
                 self._network.send(replica.address, message)
