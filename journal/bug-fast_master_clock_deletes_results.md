@@ -15,5 +15,6 @@ Cost: one commit a minute. Results outlast their retention by the time without a
 
 **Test.** `tests/unit/test_retention_clock.py`.
 
-The simulator expired its queries by a jump of all wall clocks, which is now the fault that must delete nothing. It
-advances the retention clock together with them, and keeps its limit and its checks.
+The simulator expired its queries by a jump of all wall clocks, which is now the fault that must delete nothing. It checks
+that, and then advances the retention clock by the same two periods, within the same limit. An independent model found a
+first replacement weaker, since it kept advancing the clock until the queries had expired.

@@ -29,6 +29,7 @@ STARTUP_TIMEOUT_SECONDS = 5.0
 # timeouts that can follow each other are a worker's first attachment, a remote read and `unavailable_timeout`.
 STALL_TIMEOUT_SECONDS = 65.0
 COMPLETION_TIMEOUT_SECONDS = 600.0
+EXPIRY_STEP_SECONDS = 5.0
 CLEANUP_TIMEOUT_SECONDS = 60.0
 
 
@@ -116,15 +117,19 @@ class Simulation:
         # No delayed request outlives the retention time.
         await asyncio.sleep(world.faults_end_at + 1.0 - world.kernel.now)
         await self._wait_for_cleanup()
-
-        def skip_time_and_check_expiry():
-            """A jump of the wall clocks alone expires nothing."""
+        for host in world.hosts.values():
+            host.clock.wall_offset += 2 * RETENTION_SECONDS
+        deadline = world.kernel.now + CLEANUP_TIMEOUT_SECONDS
+        for _ in range(2):  # The retention clock needs a reading at the start of the period that it measures.
+            await asyncio.sleep(EXPIRY_STEP_SECONDS)
+            if not world.skipped_seconds and any(history.is_expired for history in histories):
+                raise Violation("P2", "a query expired before the retention clock had advanced")
             world.skipped_seconds += RETENTION_SECONDS
-            for host in world.hosts.values():
-                host.clock.wall_offset += RETENTION_SECONDS
-            return all(history.is_expired for history in histories)
-
-        await self._wait_until(skip_time_and_check_expiry, CLEANUP_TIMEOUT_SECONDS, "a query has not expired")
+        await self._wait_until(
+            lambda: all(history.is_expired for history in histories),
+            deadline - world.kernel.now,
+            "a query has not expired",
+        )
         await self._wait_for_cleanup()
 
     async def _restore_last_submaster(self):
