@@ -55,5 +55,15 @@ def test_quantities_round_into_the_next_prefix():
 
 def test_projection_selects_the_nominal_category_instead_of_a_sum():
     histogram = hist.Hist.new.StrCat(["up", "nominal"], name="variation").Reg(2, 0, 1).Reg(2, 0, 1, name="y").Double()
-    selection, title = choose_projection(Outputs.from_user({"met": histogram}, 0).describe(), None)
+    selection, title, _ = choose_projection(Outputs.from_user({"met": histogram}, 0).describe(), None)
     assert (selection.axes, title) == ((1, "keep", "sum"), "met, variation = nominal, summed over y")
+
+
+def test_projection_keeps_its_histogram_and_category_when_their_order_changes():
+    def describe_regions(keys, labels):
+        histogram = hist.Hist.new.StrCat(labels, name="region", growth=True).Reg(2, 0, 1).Double()
+        return Outputs.from_user(dict.fromkeys(keys, histogram), 0).describe()
+
+    previous = choose_projection(describe_regions(["top"], ["b"]), None)
+    projection = choose_projection(describe_regions(["dy", "top"], ["a", "b"]), None, previous)
+    assert (projection.selection.axes, projection.title) == ((1, "keep"), "top, region = b")

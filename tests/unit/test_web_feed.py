@@ -3,14 +3,18 @@ import queue
 from types import SimpleNamespace
 
 import hist
+import pytest
 from pyroaring import BitMap
 
 from livehist.client.query import DescribedView
 from livehist.model.chunks import ChunkPlan
+from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
 from livehist.outputs.tree import Outputs
 from livehist.web.view_feed import ViewFeed
+
+DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {}) for name in ("dy", "top")]
 
 
 def test_slice_follows_a_category_whose_index_changes_between_views():
@@ -30,8 +34,64 @@ def test_slice_follows_a_category_whose_index_changes_between_views():
         if topic == "view":
             published_values.put(json.loads(text)["slices"][0]["series"][0]["values"])
 
-    query = SimpleNamespace(id="id", get_described_view=get_described_view)
+    query = SimpleNamespace(id="id", get_described_view=get_described_view, get_timeline=list)
     feed = ViewFeed(SimpleNamespace(get_query=lambda _: query), "id", publish_message, includes_hidden_plots=True)
     feed.start()
     assert [published_values.get(timeout=60) for _ in range(2)] == [[1], [2]]
     feed.close()
+
+
+def publish_views(states, timeline=()):
+    """Return the view messages for `states`, each of which has a status, a commit time and outputs."""
+    messages = queue.Queue()
+    sequence = 0
+
+    def get_described_view(after_sequence, wait_seconds, selections):
+        nonlocal sequence
+        sequence = max(sequence, after_sequence + 1)
+        status, committed_at, value = states[sequence]
+        outputs = Outputs.from_user(value, 0)
+        info = QueryInfo("id", "user", "name", DATASETS, QueryOptions(), 0, committed_at, 0, status, sequence, 600)
+        view = View(info, ChunkPlan({}), BitMap(), {}, outputs.select(selections).to_user)
+        view.event_count = 0  # As in the plan, so that nothing is scaled.
+        return DescribedView(view, outputs.describe())
+
+    def publish_message(topic, text):
+        if topic == "view":
+            messages.put(json.loads(text))
+
+    query = SimpleNamespace(id="id", get_described_view=get_described_view, get_timeline=lambda: timeline)
+    feed = ViewFeed(SimpleNamespace(get_query=lambda _: query), "id", publish_message, includes_hidden_plots=True)
+    feed.start()
+    try:
+        return [messages.get(timeout=60) for _ in states]
+    finally:
+        feed.close()
+
+
+@pytest.mark.parametrize(
+    ("first_labels", "later_labels", "expected"),
+    [(["b", "c"], ["a", "c", "b"], "b"), (["jes"], ["jes", "nominal"], "nominal")],
+)
+def test_default_category_stays_until_a_nominal_one_appears(first_labels, later_labels, expected):
+    def fill_regions(labels):
+        histogram = hist.Hist.new.StrCat(["dy", "top"]).StrCat([], name="region", growth=True).Reg(1, 0, 1).Int64()
+        return histogram.fill("dy", labels, 0)
+
+    states = [(Status.RUNNING, 1, fill_regions(first_labels)), (Status.COMPLETE, 2, fill_regions(later_labels))]
+    labels = [message["slices"][0]["request"]["roles"][1]["category"] for message in publish_views(states)]
+    assert labels == [first_labels[0], expected]
+
+
+def test_default_data_set_of_a_map_stays():
+    histogram = hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).Int64()
+    states = [(Status.RUNNING, 1, {"top": histogram}), (Status.COMPLETE, 2, {"dy": histogram, "top": histogram})]
+    assert publish_views(states)[1]["slices"][0]["request"]["dataset"] == "top"
+
+
+@pytest.mark.parametrize("first_event", [(1, "first batch received"), (0, "status running")])
+def test_rate_of_an_ended_query_excludes_its_time_stopped_or_queued(first_event):
+    changes = [(2, "stopped"), (50, "queued"), (96, "running"), (100, "complete")]
+    timeline = [first_event, *((seconds, f"status {status}") for seconds, status in changes)]
+    (message,) = publish_views([(Status.COMPLETE, 100, {})], timeline)
+    assert message["summary"]["events_per_second"] == 100

@@ -111,10 +111,10 @@ def test_table_keeps_key_order_large_integers_and_tuple_keys():
     assert [column["texts"] for column in message["columns"]] == [["1,152,921,504,606,846,977", "0.5"], ["7", ""]]
 
 
-def test_unknown_variances_and_non_finite_values_are_null():
+def test_unknown_variances_are_null_and_non_finite_values_are_strings():
     histogram = hist.Hist.new.Var([0, 1, np.inf]).Double().fill([0.5, 2], weight=[np.inf, 2])
     _, message = fetch_slice(histogram)
-    assert (message["series"][0]["values"], message["series"][0]["errors"]) == ([None, 2], None)
+    assert (message["series"][0]["values"], message["series"][0]["errors"]) == (["Infinity", 2], None)
     assert message["x"]["edges"][-1] == np.finfo(float).max
 
 
@@ -151,7 +151,7 @@ def test_rate_of_a_running_query_excludes_its_time_in_the_queue():
     estimator = RateEstimator()
     for sequence, committed_at, event_count in [(1, 100, 0), (2, 102, 50), (2, 102, 50)]:
         info = QueryInfo("", "", "", [], QueryOptions(), 0, committed_at, 1000, Status.RUNNING, sequence, event_count)
-        rate = estimator.update_rate(info)
+        rate = estimator.update_rate(info, [])
     assert rate == 25
 
 
@@ -188,3 +188,31 @@ def test_stored_image_stacks_negative_contents_below_zero():
         panel := Figure().add_subplot(), np.arange(2), message["series"], {"is_additive": True, "is_stacked": True}
     )
     assert [patch.get_data().values[0] for patch in panel.patches] == [10, -6, 4]
+
+
+@pytest.mark.parametrize(
+    ("data_labels", "background_labels"),
+    [
+        (["data"], ["data_driven_qcd", "DataDriven", "data-driven 2018", "data_fakes", "data_loose", "database"]),
+        (["data_2017", "Data2018A", "DATA", "data_obs", "data_B", "data_RunC"], ["data_minus_mc", "data_QCD_2018"]),
+        (["data_SingleMuon", "DataEGamma"], ["data_nonprompt"]),
+        (["muons"], ["data_ABCD"]),
+    ],
+)
+def test_backgrounds_that_are_estimated_from_data_are_not_data(data_labels, background_labels):
+    histogram = hist.Hist.new.StrCat([*data_labels, *background_labels], name="process").Reg(1, 0, 1).Weight()
+    assert [series["label"] for series in fetch_slice(histogram)[1]["series"] if series["is_data"]] == data_labels
+
+
+@pytest.mark.parametrize("value", [hist.Hist.new.Reg(1, 0, 1).Double(), 1])
+def test_outputs_with_the_data_set_key_at_different_positions_are_separate_plots(value):
+    outputs = Outputs.from_user({"met": {"dy": value}, "dy": {"met": value}}, 0)
+    assert [len(members) for members in PlotCatalog(outputs.describe(), DATASETS).members_by_id.values()] == [1, 1]
+
+
+def test_stored_image_keeps_the_samples_above_an_infinite_bin():
+    histogram = hist.Hist.new.StrCat(["broken", "top"], name="process").Reg(1, 0, 1).Weight()
+    _, message = fetch_slice(histogram.fill(list(histogram.axes[0]), 0.5, weight=[np.inf, 4]))
+    style = {"is_additive": True, "is_stacked": True}
+    _draw_series(panel := Figure().add_subplot(), np.arange(2), message["series"], style)
+    assert panel.patches[1].get_data().values[0] == 4

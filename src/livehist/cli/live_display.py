@@ -15,7 +15,7 @@ from livehist.cli.terminal import console, format_duration, format_percentage, f
 from livehist.client.query import Query
 from livehist.model.client_messages import OutputSelection
 from livehist.model.queries import QueryInfo, Status
-from livehist.model.variations import choose_default_bin
+from livehist.model.variations import ShownCategory, choose_default_bin
 from livehist.model.view import View
 
 MAX_WIDTH = 114
@@ -33,31 +33,41 @@ def format_key(path: Any) -> str:
 class Projection(NamedTuple):
     selection: OutputSelection
     title: str
+    category_by_axis: dict[int, ShownCategory]
 
 
-def _project_histogram(output: dict[str, Any]) -> Projection:
+def _project_histogram(output: dict[str, Any], previous: Projection | None) -> Projection:
     """Keep the first numeric axis, sum the other numeric ones, and select one bin of each category axis."""
     kept_index = min(("categories" in axis, index) for index, axis in enumerate(output["axes"]))[1]
     choices: list[Any] = []
+    path, category_by_axis = tuple(output["path"]), {}
+    previous_by_axis = previous.category_by_axis if previous and previous.selection.path == path else {}
     title_parts = [format_key(output["path"])]
     for index, axis in enumerate(output["axes"]):
         name = axis["name"] or axis["label"] or f"axis {index}"
         if index == kept_index:
             choices.append("keep")
         elif labels := list(map(str, axis.get("categories", ()))):
-            choices.append(choose_default_bin(name, labels))
+            choices.append(choose_default_bin(name, labels, previous_by_axis.get(index)))
+            category_by_axis[index] = ShownCategory(labels[choices[-1]], labels)
             title_parts.append(f"{name} = {labels[choices[-1]]}")
         else:
             choices.append("sum")
             title_parts.append(f"summed over {name}")
-    return Projection(OutputSelection(tuple(output["path"]), tuple(choices)), ", ".join(filter(None, title_parts)))
+    return Projection(OutputSelection(path, tuple(choices)), ", ".join(filter(None, title_parts)), category_by_axis)
 
 
-def choose_projection(description: list[dict[str, Any]], key: str | None) -> Projection | None:
-    """Project the histogram `key`, or else the first. Prefer one with a numeric axis, and then one with no other."""
+def choose_projection(
+    description: list[dict[str, Any]], key: str | None, previous: Projection | None = None
+) -> Projection | None:
+    """Project the histogram `key`, or else the first. Prefer one with a numeric axis, and then one with no other.
+
+    The histogram and the categories of `previous` stay, although their order changes between views.
+    """
     outputs = [output for output in description if output.get("axes") and key in (None, format_key(output["path"]))]
     outputs.sort(key=lambda output: (all("categories" in axis for axis in output["axes"]), len(output["axes"]) > 1))
-    return _project_histogram(outputs[0]) if outputs else None
+    outputs = [output for output in outputs if previous and tuple(output["path"]) == previous.selection.path] or outputs
+    return _project_histogram(outputs[0], previous) if outputs else None
 
 
 class LiveDisplay:
@@ -94,7 +104,10 @@ class LiveDisplay:
         assert described is not None
         view, description = described
         if view.event_count and view.status not in (Status.FAILED, Status.CANCELLED):
-            previous, self._projection = self._projection, choose_projection(description, self._plot_key)
+            previous, self._projection = (
+                self._projection,
+                choose_projection(description, self._plot_key, self._projection),
+            )
             if self._projection != previous:  # A growing axis can also change the index of a category.
                 return self._fetch_view(after_sequence)
         if self._projection is not None:

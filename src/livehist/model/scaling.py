@@ -5,6 +5,7 @@ import copy
 import numbers
 import sys
 from collections.abc import Collection, Mapping, Sequence
+from fractions import Fraction
 from typing import Any, NamedTuple, Self
 
 import boost_histogram as bh
@@ -36,6 +37,14 @@ def find_dataset_axis(
         if shared_count and shared_count == min(len(categories or ()), len(dataset_names)):
             return index
     return None
+
+
+class UnsummedBins(NamedTuple):
+    """The moments of a selection that sums axes: its `histogram` and `moments` before the sum over `summed_indexes`."""
+
+    histogram: Any
+    moments: Any
+    summed_indexes: Any
 
 
 class DatasetSample(NamedTuple):
@@ -98,12 +107,23 @@ class OutputScaler:
             return [scale_item(index, item) for index, item in enumerate(value)]
         sample = self._samples.get(find_dataset_key(path, self._samples) or "")
         if _is_count_histogram(value):
-            if sample := sample or self._combine_samples(value):
-                return _scale_histogram(value, sample, _align_moments(moments, value))
+            if bin_sample := sample or self._combine_samples(value):
+                return _scale_histogram(value, bin_sample, self._estimate_variances(value, sample, moments))
         elif sample and is_additive(value):
             return _scale_sum(value, sample.factor)
         self.unscaled_paths.append(path)
         return value
+
+    def _estimate_variances(self, histogram: Any, sample: DatasetSample | None, moments: Any) -> Any:
+        """Return None if they are unknown. `sample` is None if `histogram` has a data set axis."""
+        if isinstance(moments, dict):
+            bins = UnsummedBins(**moments)
+            if (variances := self._estimate_variances(bins.histogram, sample, bins.moments)) is not None:
+                return variances.sum(axis=tuple(bins.summed_indexes))
+        variances, sample = histogram.variances(flow=True), sample or self._combine_samples(histogram)
+        if variances is None or sample is None:
+            return None
+        return sample.estimate_variances(variances, _align_moments(moments, histogram))
 
     def _combine_samples(self, histogram: Any) -> DatasetSample | None:
         """Return a sample whose fields are arrays along the data set axis of `histogram`, if all entries are on one."""
@@ -152,15 +172,14 @@ def is_additive(value: Any) -> bool:
 def _scale_sum(value: Any, factor: float) -> Any:
     if isinstance(value, bh.accumulators.WeightedSum):
         return type(value)(value.value * factor, value.variance * factor**2)
+    if isinstance(value, int) and abs(value) > sys.float_info.max / factor:
+        return round(value * Fraction(factor))
     return type(value)(value.value * factor) if isinstance(value, bh.accumulators.Sum) else value * factor
 
 
-def _scale_histogram(histogram: Any, sample: DatasetSample, moments: Any) -> Any:
-    variances = histogram.variances(flow=True)
+def _scale_histogram(histogram: Any, sample: DatasetSample, variances: Any) -> Any:
     scaled = type(histogram)(*histogram.axes, storage=bh.storage.Double() if variances is None else bh.storage.Weight())
     vars(scaled).update(vars(histogram))
     values = histogram.values(flow=True) * sample.factor
-    scaled[...] = (
-        values if variances is None else np.stack([values, sample.estimate_variances(variances, moments)], axis=-1)
-    )
+    scaled[...] = values if variances is None else np.stack([values, variances], axis=-1)
     return scaled

@@ -6,7 +6,7 @@ and x**2 / n as its variance. The paths of `mixed_outputs` are stored beside the
 
 import itertools
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import boost_histogram as bh
@@ -14,9 +14,15 @@ import numpy as np
 
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import OutputSelection
+from livehist.model.scaling import UnsummedBins
 from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY
-from livehist.outputs.conversion.values import index_histogram_list
+from livehist.outputs.conversion.values import convert_value, index_histogram_list
+from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.mixed_outputs import iter_mixed_paths
+from livehist.outputs.nodes.base import Node, NoneNode
+from livehist.outputs.nodes.histogram import AxisSelection, HistogramNode
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, KeyPath
+from livehist.outputs.nodes.selection import iter_leaves, to_path_key
 from livehist.outputs.tree import Outputs
 
 MAX_HISTOGRAM_BIN_COUNT = 20_000
@@ -66,27 +72,55 @@ def build_chunk_moments(value: Any, chunk: Chunk, datasets: Collection[str]) -> 
 
 
 def select_moments(moments: Outputs, outputs: Outputs, selections: Sequence[OutputSelection]) -> Outputs:
-    """Apply `selections`, whose bin indexes are those of `outputs`. A growing axis of `moments` can have fewer bins."""
-    sliced = [
-        OutputSelection((MOMENT_SUMS_KEY, *selection.path)) for selection in selections if selection.axes is not None
-    ]
-    own_axes = {path[1:]: axes for path, axes in _describe_axes(moments.select(sliced)).items()}
-    output_axes = _describe_axes(outputs.select(list(map(OutputSelection, own_axes))))
-    translated = [selection for selection in selections if selection.axes is None]
-    for selection in selections:
-        if selection.axes is not None and selection.path in output_axes:
-            axes = tuple(map(_translate_bin, selection.axes, output_axes[selection.path], own_axes[selection.path]))
-            translated += [OutputSelection(selection.path, axes)] * (None not in axes)
-    sums = [OutputSelection((MOMENT_SUMS_KEY, *selection.path), selection.axes) for selection in translated]
-    return moments.select([OutputSelection((MIXED_PATHS_KEY,)), *sums])
+    """Apply `selections`, whose bin indexes are those of `outputs`. A growing axis of `moments` can have fewer bins.
+
+    Variances are estimated bin by bin, so summed axes are kept, and the histogram becomes the items of `UnsummedBins`.
+    """
+    whole_paths = {selection.path for selection in selections if selection.axes is None}
+    axes_by_path = {
+        item.path: item.axes
+        for item in selections
+        if item.axes is not None and whole_paths.isdisjoint(item.path[:length] for length in range(len(item.path)))
+    }
+    sums = [OutputSelection((MOMENT_SUMS_KEY, *selection.path)) for selection in selections]
+    selected = moments.select([OutputSelection((MIXED_PATHS_KEY,)), *sums])
+    entries = {path[1:]: entry for path, entry in _iter_histogram_entries(selected.root) if path[1:] in axes_by_path}
+    leaves = iter_leaves(outputs.select(list(map(OutputSelection, entries))).root or NoneNode())
+    output_by_path = {tuple(map(to_path_key, path)): node for path, node in leaves}
+    for path, entry in entries.items():
+        entry.node = _slice_moments(entry.node, output_by_path.get(path), axes_by_path[path]) or NoneNode()
+    return Outputs(selected.root)
 
 
-def _describe_axes(outputs: Outputs) -> dict[tuple[str | int, ...], list[dict[str, Any]]]:
-    return {tuple(item["path"]): item["axes"] for item in outputs.describe() if "axes" in item}
+def _iter_histogram_entries(node: AnyNode | None, path: KeyPath = ()) -> Iterator[tuple[KeyPath, Entry]]:
+    for entry in node.list_entries() if isinstance(node, DictNode) else ():
+        child_path = (*path, to_path_key(decode_plain(entry.key)))
+        if isinstance(entry.node, HistogramNode):
+            yield child_path, entry
+        yield from _iter_histogram_entries(entry.node, child_path)
 
 
-def _translate_bin(item: str | int, output_axis: dict[str, Any], own_axis: dict[str, Any]) -> Any:
-    if isinstance(item, str) or output_axis == own_axis:
+def _slice_moments(moments: AnyNode, output: Node | None, axes: Sequence[AxisSelection]) -> AnyNode | None:
+    """Return None if `moments` lacks a selected bin of `output`."""
+    if not isinstance(moments, HistogramNode) or not isinstance(output, HistogramNode) or moments.axes != output.axes:
+        return None
+    unsummed_axes: list[AxisSelection] = ["keep" if item == "sum" else item for item in axes]
+    sliced = moments.project([_translate_bin(item, index, output, moments) for index, item in enumerate(unsummed_axes)])
+    if sliced is None or "sum" not in axes or (unsummed := output.project(unsummed_axes)) is None:
+        return sliced
+    remaining_axes = (item for item in axes if isinstance(item, str))
+    summed_indexes = [index for index, item in enumerate(remaining_axes) if item == "sum"]
+    nodes = UnsummedBins(unsummed, sliced, convert_value(summed_indexes, 0))._asdict()
+    entries = [Entry(encode_plain(name), order, node) for order, (name, node) in enumerate(nodes.items())]
+    return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
+
+
+def _translate_bin(
+    item: AxisSelection, axis_index: int, output: HistogramNode, moments: HistogramNode
+) -> AxisSelection:
+    """Return the index in `moments` of the bin `item` of `output`, or -1 if it has none."""
+    if isinstance(item, str) or not output.axes[axis_index].growth:
         return item
-    categories, label = own_axis.get("categories", []), dict(enumerate(output_axis.get("categories", []))).get(item)
-    return categories.index(label) if label in categories else None
+    output_categories, categories = output.list_categories(axis_index), moments.list_categories(axis_index)
+    is_shared = 0 <= item < len(output_categories) and output_categories[item] in categories
+    return categories.index(output_categories[item]) if is_shared else -1

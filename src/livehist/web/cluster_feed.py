@@ -1,8 +1,10 @@
 """The back end of the cluster page."""
 
-from cachetools.func import ttl_cache
+from cachetools import TTLCache
 
 from livehist.client.client import Client
+from livehist.model.client_messages import Queries
+from livehist.model.queries import QueryInfo
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
 from livehist.web.protocol import Command, Publish, Search
 from livehist.web.summaries import compute_queue_positions, summarize_query
@@ -15,7 +17,7 @@ class ClusterFeed(Feed):
         super().__init__(publish)
         self._client = client
         self._search = ""
-        self._search_queries = ttl_cache(1, SEARCH_INTERVAL_SECONDS)(client.fetch_query_listing)
+        self._listing_cache: TTLCache[tuple[str, frozenset[str]], Queries] = TTLCache(1, SEARCH_INTERVAL_SECONDS)
 
     def _dispatch_command(self, command: Command) -> None:
         if isinstance(command, Search):
@@ -23,9 +25,18 @@ class ClusterFeed(Feed):
         else:
             super()._dispatch_command(command)
 
+    def _search_queries(self, search: str, active_infos: list[QueryInfo]) -> Queries:
+        """Reuse the last listing until a query that `search` matches starts, is resumed or ends."""
+        key = search, frozenset(info.id for info in active_infos if info.matches_search(search))
+        listing = self._listing_cache.get(key)
+        if listing is None or any(not info.status.is_final and info.id not in key[1] for info in listing.queries):
+            listing = self._listing_cache[key] = self._client.fetch_query_listing(search=search)
+        return listing
+
     def _poll_cluster(self) -> None:
         status, search = self._client.get_cluster_status(), self._search
-        listing = self._search_queries(search=search) if search else self._client.fetch_query_listing()
+        listing = self._search_queries(search, status.queries) if search else self._client.fetch_query_listing()
+        active_ids = {info.id for info in status.queries}
         positions = compute_queue_positions(status)
         workers = [
             {
@@ -45,7 +56,9 @@ class ClusterFeed(Feed):
             "active_queries": [
                 summarize_query(info, positions.get(info.id)) for info in status.queries if info.matches_search(search)
             ],
-            "ended_queries": [summarize_query(info) for info in listing.queries if info.status.is_final],
+            "ended_queries": [
+                summarize_query(info) for info in listing.queries if info.status.is_final and info.id not in active_ids
+            ],
             "unreadable_count": listing.unreadable_count,
         }
         self._publish_message("cluster", message)

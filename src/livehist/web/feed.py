@@ -52,20 +52,25 @@ class Feed(ABC):
     def _dispatch_command(self, command: Command) -> None:
         raise InvalidRequestError(f"this page does not accept {type(command).__name__} commands")
 
-    def _run_in_background(self, name: str, action: Action) -> None:
-        """Run `action` on the thread for `name`. It replaces an action of that name that has not started."""
+    def _run_in_background(self, name: str, action: Action, *, retry: bool = False) -> None:
+        """Run `action` on the thread for `name`. It replaces an action of that name that has not started.
+
+        With `retry`, it is repeated until it succeeds.
+        """
         with self._lock:
             if name not in self._pending_action_by_name:
-                threading.Thread(target=self._run_pending_actions, args=(name,), daemon=True).start()
+                threading.Thread(target=self._run_pending_actions, args=(name, retry), daemon=True).start()
             self._pending_action_by_name[name] = action
 
-    def _run_pending_actions(self, name: str) -> None:
+    def _run_pending_actions(self, name: str, retry: bool) -> None:
         while True:
             with self._lock:
                 if (action := self._pending_action_by_name.pop(name)) is None:
                     return
                 self._pending_action_by_name[name] = None
-            self._run_action(name, action)
+            if not self._run_action(name, action) and retry and not self._closed.wait(POLL_INTERVAL_SECONDS):
+                with self._lock:
+                    self._pending_action_by_name[name] = self._pending_action_by_name[name] or action
 
     def _poll_until_closed(self) -> None:
         while not self._closed.is_set():
@@ -90,10 +95,14 @@ class Feed(ABC):
             message = f"The {name} failed with {type(error).__name__}: {error}"
             if not isinstance(error, LivehistError) and message != self._error_by_name.get(name):
                 logger.exception("the %s of the live page failed", name)
+        self._set_error(name, message)
+        return not message
+
+    def _set_error(self, name: str, message: str) -> None:
+        """Replace the error that the page shows for `name`. An empty `message` removes it."""
         with self._lock:
             self._error_by_name[name] = message
             self._publish_message("error", "\n".join(filter(None, self._error_by_name.values())))
-        return not message
 
     def _publish_message(self, topic: Topic, message: object, *, allow_repeat: bool = False) -> None:
         text = encode_message(message)

@@ -1,8 +1,8 @@
 """Derives the plots of a query, with their default slices, from the description of its outputs."""
 
 import hashlib
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -10,7 +10,8 @@ from msgspec import Struct
 
 from livehist.model.files import DatasetInfo
 from livehist.model.scaling import find_dataset_axis
-from livehist.model.variations import choose_default_bin, find_nominal_category
+from livehist.model.variations import ShownCategory, choose_default_bin, find_nominal_category
+from livehist.web.measured_data import DataClassifier
 from livehist.web.protocol import MAX_PLOT_COUNT, AxisRole, Category
 
 MAX_NOTE_NAME_COUNT = 20
@@ -25,6 +26,7 @@ class Member(NamedTuple):
     path: tuple[str | int, ...]
     dataset: str | None
     keys: tuple[str | int, ...]
+    dataset_index: int | None = None  # The position of `dataset` in `path`.
 
 
 class PlotAxis(Struct, omit_defaults=True):
@@ -77,14 +79,18 @@ def _is_geometric(edges: Sequence[float] | None) -> bool:
     return bool(np.ptp(log_widths) < 1e-6 * log_widths[0] and np.ptp(widths) > 1e-6 * widths[0])
 
 
-def _build_group_key(member: Member) -> str:
+def _build_group_key(member: Member, is_repeated: bool) -> str:
+    """Histograms with a data set key at different positions, or none, may share events, so they are not combined.
+
+    Numbers are never added, so they are apart only if `is_repeated`: if another output has the same cell of the table.
+    """
     if member.description["kind"] == "number":
-        return repr(member.keys[:-1])
+        return repr((member.keys[:-1], member.dataset_index) if is_repeated else member.keys[:-1])
     binnings = [
         (axis["name"], axis["kind"], list_categories(axis) is not None or axis.get("edges") or member.dataset)
         for axis in member.description["axes"]
     ]
-    return repr((member.keys, _is_additive(member), binnings))
+    return repr((member.keys, member.dataset_index, _is_additive(member), binnings))
 
 
 def _is_additive(member: Member) -> bool:
@@ -108,12 +114,21 @@ def _format_title(keys: Sequence[str | int]) -> str:
     return " / ".join(map(str, keys))
 
 
-def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_grouped: bool) -> list[AxisRole]:
-    """Plot a numeric axis and split it by sample. Never sum categories: variations and regions can share events."""
-    roles: list[AxisRole] = [
-        Category(axis.categories[choose_default_bin(axis.name, axis.categories)]) if axis.categories else "sum"
-        for axis in axes
-    ]
+def _choose_default_category(axis_index: int, axis: PlotAxis, previous_plot: Plot | None) -> AxisRole:
+    if not axis.categories:
+        return "sum"
+    previous = None
+    if previous_plot and isinstance(role := previous_plot.default_roles[axis_index], Category):
+        previous = ShownCategory(role.category, previous_plot.axes[axis_index].categories or ())
+    return Category(axis.categories[choose_default_bin(axis.name, axis.categories, previous)])
+
+
+def _choose_default_roles(
+    plot: Plot, is_grouped: bool, dataset_names: Collection[str], previous_plot: Plot | None
+) -> tuple[AxisRole, ...]:
+    """Plot a numeric axis and split it by sample. Variations and regions can share events, so they are not summed."""
+    axes, sample_axis = plot.axes, plot.sample_axis
+    roles = [_choose_default_category(index, axis, previous_plot) for index, axis in enumerate(axes)]
     numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
     roles[numeric_indexes[0] if numeric_indexes else -1] = "x"
     short_indexes = [
@@ -126,13 +141,19 @@ def _choose_default_roles(axes: Sequence[PlotAxis], sample_axis: int | None, is_
         roles[numeric_indexes[1]] = "y"
     elif series_indexes and not is_grouped:
         roles[series_indexes[0]] = "series"
-    return roles
+    if is_grouped and sample_axis is not None and roles[sample_axis] != "x":
+        if all(label in dataset_names for label in axes[sample_axis].categories or ()):
+            roles[sample_axis] = "sum"  # The axis repeats the keys, which are the series.
+        elif "y" not in roles:
+            roles[sample_axis] = "series"
+    return tuple(roles)
 
 
 class PlotCatalog:
     """The plots of one view. A plot keeps its ID from view to view, while its growing axes gain bins.
 
-    With `groups_datasets`, outputs whose keys differ only in the name of a data set share a plot.
+    With `groups_datasets`, outputs whose keys differ only in the name of a data set share a plot. A plot keeps the
+    default categories and data set that it has in `previous_plots`, although their order changes between views.
     """
 
     def __init__(
@@ -140,25 +161,33 @@ class PlotCatalog:
         descriptions: Sequence[Mapping[str, Any]] = (),
         datasets: Sequence[DatasetInfo] = (),
         groups_datasets: bool = True,
+        previous_plots: Mapping[str, Plot] | None = None,
     ) -> None:
         self._groups_datasets = groups_datasets
         self._metadata_by_dataset = {dataset.name: dataset.metadata for dataset in datasets}
         self._unplotted_names: list[str] = []
         self.members_by_id: defaultdict[str, list[Member]] = defaultdict(list)
+        cell_counts = Counter((member.dataset, member.keys) for member in map(self._create_member, descriptions))
         for description in descriptions:
             if description["kind"] == "number" or description.get("axes"):
                 member = self._create_member(description)
-                plot_id = hashlib.blake2s(_build_group_key(member).encode(), digest_size=8).hexdigest()
+                group_key = _build_group_key(member, cell_counts[member.dataset, member.keys] > 1)
+                plot_id = hashlib.blake2s(group_key.encode(), digest_size=8).hexdigest()
                 if plot_id in self.members_by_id or len(self.members_by_id) < MAX_PLOT_COUNT:
                     self.members_by_id[plot_id].append(member)
                     continue
             self._unplotted_names.append(f"{_format_title(description['path']) or 'output'} ({description['kind']})")
-        self.plots_by_id = {plot_id: self._create_plot(plot_id) for plot_id in self.members_by_id}
+        self.plots_by_id = {
+            plot_id: self._create_plot(plot_id, (previous_plots or {}).get(plot_id)) for plot_id in self.members_by_id
+        }
+        ungrouped_titles = {plot.title for plot in self.plots_by_id.values() if not plot.datasets}
+        for plot in self.plots_by_id.values():
+            if plot.datasets and plot.title in ungrouped_titles:
+                plot.title += " by data set"
 
-    def is_measured_data(self, label: str) -> bool:
-        """Return whether the data set or category `label` is drawn as points and excluded from stacks."""
-        is_named_data = label[:4].lower() == "data" and not label[4:5].islower()
-        return bool(self._metadata_by_dataset.get(label, {}).get("is_data", is_named_data))
+    def create_classifier(self, plot: Plot) -> DataClassifier:
+        sample_labels = [] if plot.sample_axis is None else plot.axes[plot.sample_axis].categories or []
+        return DataClassifier(self._metadata_by_dataset, plot.datasets, sample_labels)
 
     def build_message(self) -> dict[str, Any]:
         names = self._unplotted_names[:MAX_NOTE_NAME_COUNT]
@@ -170,10 +199,10 @@ class PlotCatalog:
         path = tuple(description["path"])
         for index, key in enumerate(path):
             if key in self._metadata_by_dataset and self._groups_datasets:
-                return Member(description, path, key, path[:index] + path[index + 1 :])
+                return Member(description, path, key, path[:index] + path[index + 1 :], index)
         return Member(description, path, None, path)
 
-    def _create_plot(self, plot_id: str) -> Plot:
+    def _create_plot(self, plot_id: str, previous_plot: Plot | None) -> Plot:
         members = self.members_by_id[plot_id]
         keys = members[0].keys
         datasets = list(dict.fromkeys(member.dataset for member in members if member.dataset is not None))
@@ -184,12 +213,15 @@ class PlotCatalog:
         dataset_axis = find_dataset_axis([axis.categories for axis in axes], self._metadata_by_dataset)
         named_axes = (index for index, axis in enumerate(axes) if axis.categories and axis.name in SAMPLE_AXIS_NAMES)
         sample_axis = next(named_axes, None) if dataset_axis is None else dataset_axis
-        roles = tuple(_choose_default_roles(axes, sample_axis, len(members) > 1))
-        labels = (axes[roles.index("series")].categories or []) if "series" in roles else datasets
-        is_additive = _is_additive(members[0])
-        is_stacked = is_additive and any(map(self.is_measured_data, labels))
-        title = _format_title(keys) or "Histogram"
-        plot = Plot(plot_id, title, "histogram", datasets, axes, roles, is_additive, is_stacked)
-        plot.sample_axis, plot.dataset_axis = sample_axis, dataset_axis
-        plot.default_map_dataset = datasets[0] if len(datasets) > 1 else None
+        plot = Plot(plot_id, _format_title(keys) or "Histogram", "histogram", datasets, axes)
+        plot.is_additive, plot.sample_axis, plot.dataset_axis = _is_additive(members[0]), sample_axis, dataset_axis
+        roles = plot.default_roles = _choose_default_roles(
+            plot, len(members) > 1, self._metadata_by_dataset, previous_plot
+        )
+        labels = (axes[roles.index("series")].categories or []) if "series" in roles else []
+        labels = [*labels, *datasets] if len(members) > 1 or not labels else labels
+        plot.is_stacked = plot.is_additive and bool(self.create_classifier(plot).select_data_labels(labels))
+        if len(datasets) > 1:
+            shown_datasets = [previous_plot.default_map_dataset, *previous_plot.datasets] if previous_plot else []
+            plot.default_map_dataset = next(name for name in (*shown_datasets, *datasets) if name in datasets)
         return plot

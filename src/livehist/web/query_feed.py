@@ -1,5 +1,6 @@
 """The back end of a query page, shared by the web server and the Jupyter widget."""
 
+import json
 import time
 from typing import Any
 
@@ -35,7 +36,7 @@ class QueryFeed(ViewFeed):
 
     def start(self) -> None:
         super().start()
-        self._run_in_background("query listing", self._publish_queries)
+        self._run_in_background("query listing", self._publish_queries, retry=True)
 
     def close(self) -> None:
         super().close()
@@ -53,7 +54,7 @@ class QueryFeed(ViewFeed):
         view = self._view
         if view and not view.status.is_final and time.monotonic() > self._diagnosed_at + POLL_INTERVAL_SECONDS:
             self._diagnosed_at = time.monotonic()
-            self._run_in_background("status request", lambda: self._publish_diagnostics(view))
+            self._run_in_background("status request", lambda: self._publish_diagnostics(view), retry=True)
 
     def _dispatch_command(self, command: Command) -> None:
         match command:
@@ -72,6 +73,7 @@ class QueryFeed(ViewFeed):
         if self._overlay_feed is not None and self._overlay_feed.query_id != query_id:
             self._overlay_feed.close()
             self._overlay_feed = None
+            self._set_error("overlay", "")
         if self._overlay_feed is None and query_id is not None:
             self._overlay_feed = ViewFeed(
                 self._client, query_id, self._forward_overlay, self._includes_hidden_plots, self
@@ -79,8 +81,11 @@ class QueryFeed(ViewFeed):
             self._overlay_feed.start()
 
     def _forward_overlay(self, topic: Topic, text: str) -> None:
-        if topic in ("view", "error"):
-            self._publish("overlay" if topic == "view" else topic, text)
+        if topic == "view":
+            self._publish("overlay", text)
+        elif topic == "error":
+            message = json.loads(text)
+            self._set_error("overlay", message and f"Earlier query: {message}")
 
     def _stop_superseded_queries(self) -> None:
         for query_id in self._superseded_ids or ():
@@ -114,4 +119,4 @@ class QueryFeed(ViewFeed):
 
 def _build_ranges_file(view: View) -> dict[str, Any]:
     content = encode_message(build_ranges_document(view)).encode()
-    return {"name": f"{view.info.id}-view-{view.sequence}-ranges.json", "content": content}
+    return {"name": f"{view.info.id}-view-{view.sequence}-ranges.json", "content": content, "sequence": view.sequence}

@@ -1,12 +1,14 @@
 """The part of one histogram that a plot shows: what the master slices, and what is left to do on the client."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from livehist.export.contents import lacks_variances
 from livehist.model.client_messages import OutputSelection
+from livehist.web.measured_data import DataClassifier
 from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
 
@@ -14,12 +16,16 @@ KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents
 
 
 class Contents(NamedTuple):
-    """Every array has the series as its first dimension. `flow` has the underflow and the overflow."""
+    """Every array has the series as its first dimension. `flow` has the underflow and the overflow.
+
+    `is_absent` marks the means without entries.
+    """
 
     values: NDArray[Any]
     errors: NDArray[Any] | None
     flow: NDArray[Any]
     is_nominal: NDArray[Any]
+    is_absent: NDArray[Any]
 
 
 class MemberSelection:
@@ -29,18 +35,15 @@ class MemberSelection:
     variations, it keeps the axis of a selected variation too. Simulation always shows the selected category.
     """
 
-    def __init__(
-        self, plot: Plot, member: Member, roles: Sequence[AxisRole], is_measured_data: Callable[[str], bool]
-    ) -> None:
+    def __init__(self, plot: Plot, member: Member, roles: Sequence[AxisRole], classifier: DataClassifier) -> None:
         self.member = member
         self._plot = plot
         self._roles = roles
         self._shown_indexes = [roles.index(role) for role in KEPT_ROLES if role in roles]
         self._series_index = roles.index("series") if "series" in roles else None
         samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
-        self._data_bins = [
-            index for index, label in enumerate(samples) if any(map(is_measured_data, (member.dataset or "", label)))
-        ]
+        self._classifier = classifier
+        self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.dataset, label)]
         self._variation_indexes: list[int] = []
         self._reductions: list[Any] = [self._resolve_role(index, role) for index, role in enumerate(roles)]
         self._fetched_indexes = [
@@ -57,6 +60,16 @@ class MemberSelection:
     def get_edges(self, histogram: Any, axis_index: int) -> list[float]:
         return list(map(float, np.nan_to_num(histogram.axes[self._fetched_indexes.index(axis_index)].edges)))
 
+    def is_data_series(self, label: str) -> bool:
+        """Return whether the series of the category `label`, or the only one, is measured data."""
+        sample_axis, dataset = self._plot.sample_axis, self.member.dataset
+        if sample_axis is not None and sample_axis == self._series_index:
+            return self._classifier.is_data(dataset, label)
+        if dataset and sample_axis is not None and isinstance(role := self._roles[sample_axis], Category):
+            return self._classifier.is_data(dataset, role.category)
+        labels = [] if self._series_index is None else self._plot.axes[self._series_index].categories or []
+        return self._classifier.is_data(dataset) or label in self._classifier.select_data_labels(labels)
+
     def map_bins(self, axis_index: int) -> list[int]:
         """Return the index of each of the member's bins on the plot's axis, which has the categories of all members."""
         axis = self._plot.axes[axis_index]
@@ -66,29 +79,30 @@ class MemberSelection:
         return [index_by_label[label] for label in self._list_categories(axis_index)]
 
     def compute_contents(self, histogram: Any) -> Contents:
-        """Finish the selection of `histogram`, which the master sent. A mean without entries is NaN."""
+        """Finish the selection of `histogram`, which the master sent."""
         shape = [self._plot.axes[index].size for index in self._shown_indexes]
         bins = list(map(self.map_bins, self._shown_indexes))
         if self._series_index is None:
             shape, bins = [1, *shape], [[0], *bins]
-        values, errors = np.full(shape, 0.0 if self._plot.is_additive else np.nan), np.zeros(shape)
-        contents = Contents(values, errors, np.zeros((shape[0], 2)), np.zeros(shape[0], bool))
+        values, errors, is_absent = np.zeros(shape), np.zeros(shape), np.full(shape, not self._plot.is_additive)
+        contents = Contents(values, errors, np.zeros((shape[0], 2)), np.zeros(shape[0], bool), is_absent)
         if self.selection is None:
             return contents
+        has_errors = not lacks_variances(histogram)
         histogram, contents.is_nominal[bins[0]] = self._substitute_nominal(histogram)
         reductions = enumerate(self._reductions[index] for index in self._fetched_indexes)
         histogram = histogram[
             {position: sum if item == "sum" else item for position, item in reductions if item != "keep"}
         ]
         with np.errstate(all="ignore"):
-            if (variances := histogram.variances()) is not None:
-                errors[np.ix_(*bins)] = self._order_dimensions(np.sqrt(variances))
+            if has_errors:
+                errors[np.ix_(*bins)] = self._order_dimensions(np.sqrt(histogram.variances()))
+            values[np.ix_(*bins)] = self._order_dimensions(histogram.values())
             if self._plot.is_additive:
-                values[np.ix_(*bins)] = self._order_dimensions(histogram.values())
                 contents.flow[bins[0]] = self._compute_flow(histogram)
             else:
-                values[np.ix_(*bins)] = self._order_dimensions(np.where(histogram.counts(), histogram.values(), np.nan))
-        return contents._replace(errors=None) if variances is None else contents
+                is_absent[np.ix_(*bins)] = self._order_dimensions(histogram.counts() == 0)
+        return contents if has_errors else contents._replace(errors=None)
 
     def _list_categories(self, axis_index: int) -> list[str]:
         return list_categories(self.member.description["axes"][axis_index]) or []
@@ -117,10 +131,9 @@ class MemberSelection:
                 -1 if index is None else self._fetched_indexes.index(index) for index in (sample_axis, axis_index)
             ]
             cells_by_sample = np.moveaxis(np.asarray(histogram.view(flow=True))[..., None], positions, (0, 1))
-            for sample_bin in self._data_bins:
-                cells = cells_by_sample[sample_bin]
+            for sample_bin, cells in enumerate(cells_by_sample):
                 filled_bins = np.flatnonzero((cells != np.zeros((), cells.dtype)).reshape(len(cells), -1).any(axis=1))
-                if len(filled_bins) == 1:
+                if sample_bin in self._data_bins and len(filled_bins) == 1:
                     cells[selected_bin] = cells[filled_bins[0]]
                     is_nominal[sample_bin] |= filled_bins[0] != selected_bin or not has_category
                 elif not has_category:

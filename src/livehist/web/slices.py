@@ -2,10 +2,13 @@
 
 import itertools
 import math
+import sys
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import ArrayLike
 
 from livehist.model.client_messages import OutputSelection
 from livehist.outputs.nodes.selection import to_path_key
@@ -39,7 +42,6 @@ class Slice:
 
     def __init__(self, catalog: PlotCatalog, request: SliceRequest) -> None:
         self.request = request
-        self._catalog = catalog
         self._plot = catalog.plots_by_id[request.plot_id]
         members = catalog.members_by_id[request.plot_id]
         self._members = [member for member in members if request.dataset in (None, member.dataset)]
@@ -50,9 +52,8 @@ class Slice:
         self._parts: list[MemberSelection] = []
         self.selections = [] if self._error else [OutputSelection(member.path) for member in self._members]
         if self.selections and self._plot.kind == "histogram":
-            self._parts = [
-                MemberSelection(self._plot, member, request.roles, catalog.is_measured_data) for member in self._members
-            ]
+            classifier = catalog.create_classifier(self._plot)
+            self._parts = [MemberSelection(self._plot, member, request.roles, classifier) for member in self._members]
             self.selections = [part.selection for part in self._parts if part.selection is not None]
 
     def count_bins(self) -> int:
@@ -88,7 +89,9 @@ class Slice:
             return "This slice has no bins yet."
         if "y" in sizes and len(self._members) > 1 and not self._plot.is_additive:
             return "Select one data set: means cannot be added."
-        series_count = 1 if "y" in sizes else len(self._members) * sizes.get("series", 1)
+        series_count = 1 if "y" in sizes else len(self._members)
+        if (index := self._index_by_role.get("series")) is not None:
+            series_count = sum(member.description["axes"][index]["size"] for member in self._members)
         series_error = _describe_excess("series", series_count, MAX_SERIES_COUNT)
         return series_error or _describe_excess("bins", self.count_bins(), MAX_SLICE_BIN_COUNT)
 
@@ -101,7 +104,7 @@ class Slice:
         columns = [
             {
                 "label": dataset,
-                "values": [numbers.get(row, 0) for row in rows],
+                "values": _encode_values([_convert_to_float(numbers.get(row, 0)) for row in rows]),
                 "texts": [_format_number(numbers[row]) if row in numbers else "" for row in rows],
             }
             for dataset, numbers in numbers_by_dataset.items()
@@ -118,25 +121,45 @@ class Slice:
                 axes[role] = replace(axes[role], edges=first.get_edges(outputs[first.member.path], index))
         contents = [part.compute_contents(outputs.get(part.member.path)) for part in self._parts]
         if "y" in axes:
-            values, flow = (np.sum([getattr(item, name) for item in contents], axis=0) for name in ("values", "flow"))
-            return {**axes, "series": [{"values": values.ravel().tolist(), "flow": flow[0].tolist()}]}
+            with np.errstate(all="ignore"):
+                values, flow = sum(item.values for item in contents), sum(item.flow for item in contents)
+            total = {"values": _encode_values(values, contents[0].is_absent), "flow": _encode_values(flow)}
+            return {**axes, "series": [total]}
         categories = axes["series"].categories or _label_bins(axes["series"].edges or []) if "series" in axes else [""]
         series = [
-            self._build_series([part.member.dataset or "", categories[index]], item, index)
+            _build_series(part, categories[index], item, index)
             for part, item in zip(self._parts, contents, strict=True)
             for index in (part.map_bins(self._index_by_role["series"]) if "series" in axes else [0])
         ]
         return {"x": axes["x"], "series": series}
 
-    def _build_series(self, labels: list[str], contents: Contents, index: int) -> dict[str, Any]:
-        return {
-            "label": " / ".join(filter(None, labels)),
-            "is_data": any(map(self._catalog.is_measured_data, labels)),
-            "is_nominal": bool(contents.is_nominal[index]),
-            "values": contents.values[index].tolist(),
-            "errors": None if contents.errors is None else contents.errors[index].tolist(),
-            "flow": contents.flow[index].tolist(),
-        }
+
+def _build_series(part: MemberSelection, category: str, contents: Contents, index: int) -> dict[str, Any]:
+    is_absent = contents.is_absent[index]
+    return {
+        "label": " / ".join(filter(None, dict.fromkeys([part.member.dataset, category]))),
+        "is_data": part.is_data_series(category),
+        "is_nominal": bool(contents.is_nominal[index]),
+        "values": _encode_values(contents.values[index], is_absent),
+        "errors": None if contents.errors is None else _encode_values(contents.errors[index], is_absent),
+        "flow": _encode_values(contents.flow[index]),
+    }
+
+
+def _encode_values(values: ArrayLike, is_absent: ArrayLike = False) -> list[float | str | None]:
+    """Return a flat list, in which an absent value is None. JSON has no NaN or infinity, so they become strings."""
+    numbers = np.ravel(values)
+    items = numbers.astype(object)
+    for text, mask in [("NaN", np.isnan(numbers)), ("Infinity", numbers == np.inf), ("-Infinity", numbers == -np.inf)]:
+        items[mask] = text
+    return list(np.where(np.ravel(is_absent), np.array(None), items))
+
+
+def _convert_to_float(number: float) -> float:
+    """An integer beyond the range of a float becomes infinite."""
+    if abs(number) > sys.float_info.max:
+        return math.inf if number > 0 else -math.inf
+    return float(number)
 
 
 def _describe_excess(noun: str, count: int, limit: int) -> str | None:
@@ -145,7 +168,9 @@ def _describe_excess(noun: str, count: int, limit: int) -> str | None:
 
 def _format_number(number: float) -> str:
     """Format in Python, because JavaScript would round an integer above 2**53."""
-    return f"{number:,}" if isinstance(number, int) else f"{number:,.8g}"
+    if not isinstance(number, int):
+        return f"{number:,.8g}"
+    return f"{number:,}" if abs(number) <= sys.float_info.max else f"{Decimal(number):.7e}"
 
 
 def _label_bins(edges: list[float]) -> list[str]:

@@ -26,11 +26,17 @@ def _format_axis(plot_axis: Any, axis: Message) -> Any:
     return format_axis(plot_axis, axis["label"], edges, axis.get("categories", []))
 
 
+def _decode_values(values: list[float | str | None]) -> Any:
+    """Return NaN, which is not drawn, for each value that is absent or not finite."""
+    numbers = np.array(values, float)
+    return np.where(np.isfinite(numbers), numbers, np.nan)
+
+
 def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Message) -> None:
     top, bottom = np.zeros((2, len(edges) - 1))  # Negative contents are stacked below zero.
     for series in all_series:
-        values, label = np.array(series["values"], float), escape_text(series["label"])
-        errors = series["errors"] and np.array(series["errors"], float)
+        values, label = _decode_values(series["values"]), escape_text(series["label"])
+        errors = series["errors"] and _decode_values(series["errors"])
         if series["is_data"] or not plot["is_additive"]:
             panel.errorbar(
                 (edges[:-1] + edges[1:]) / 2, values, errors, fmt=".k" if series["is_data"] else ".", label=label
@@ -55,7 +61,7 @@ def _draw_earlier_series(panel: Any, edges: Any, axis: Message, earlier: Message
         if names:
             values = list(map(dict(zip(names, values, strict=True)).get, axis["categories"]))
         label = escape_text(f"{series['label']} earlier query{_describe_scaling(earlier)}".strip())
-        panel.stairs(np.array(values, float), edges, baseline=None, linestyle="dashed", label=label)
+        panel.stairs(_decode_values(values), edges, baseline=None, linestyle="dashed", label=label)
     if len(earlier["series"]) <= MAX_LEGEND_LENGTH:
         panel.legend(fontsize="small")
 
@@ -68,6 +74,8 @@ def _describe_scaling(contents: Message) -> str:
 def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message | None, is_log: bool) -> None:
     parts, note = contents.get("series") or contents["columns"], _describe_scaling(contents)
     request = contents["request"]
+    if any(isinstance(value, str) for series in contents.get("series", ()) for value in series["values"]):
+        note += "\nNaN and infinite bins are not drawn"
     selected = [request["dataset"], *(role["category"] for role in request["roles"] if isinstance(role, dict))]
     panel.set_title(escape_text(", ".join(filter(None, [plot["title"], *selected])) + note), fontsize="medium")
     parts = [part.get("scaled", part) for part in parts]
@@ -78,7 +86,7 @@ def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message |
         panel.set_axis_off()
     elif "y" in contents:
         edges = [_format_axis(panel.xaxis, contents["x"]), _format_axis(panel.yaxis, contents["y"])]
-        values = np.array(parts[0]["values"], float).reshape(len(edges[0]) - 1, -1)
+        values = _decode_values(parts[0]["values"]).reshape(len(edges[0]) - 1, -1)
         panel.figure.colorbar(panel.pcolormesh(*edges, values.T, norm="log" if is_log and (values > 0).any() else None))
     else:
         has_default_series = [role == "series" for role in request["roles"]] == [

@@ -6,6 +6,7 @@ from typing import Any
 
 from livehist.model.client_messages import ClusterStatus
 from livehist.model.queries import QueryInfo, Status
+from livehist.model.timeline import Timeline, compute_running_seconds
 from livehist.model.view import MissingRange, View
 
 MAX_SHOWN_MISSING_RANGE_COUNT = 100
@@ -14,21 +15,22 @@ STALL_TIMEOUT_SECONDS = 10.0
 
 
 class RateEstimator:
-    """Estimates events per second from the latest views of a running query, or else since submission."""
+    """Estimates events per second from the latest views of a running query, or the timeline of an ended one."""
 
     def __init__(self) -> None:
         self._recent_infos: deque[QueryInfo] = deque(maxlen=RATE_WINDOW_VIEW_COUNT)
 
-    def update_rate(self, info: QueryInfo) -> float | None:
+    def update_rate(self, info: QueryInfo, timeline: Timeline) -> float | None:
         if info.status != Status.RUNNING:
             self._recent_infos.clear()
         elif not self._recent_infos or info.sequence > self._recent_infos[-1].sequence:
             self._recent_infos.append(info)
-        start_time, start_count = info.submitted_at, 0
-        if len(self._recent_infos) > 1:
-            start_time, start_count = self._recent_infos[0].committed_at, self._recent_infos[0].event_count
-        seconds = info.committed_at - start_time
-        return (info.event_count - start_count) / seconds if seconds > 0 else None
+        if info.status.is_final:
+            seconds, event_count = compute_running_seconds(timeline), info.event_count
+        else:
+            oldest = self._recent_infos[0] if self._recent_infos else info
+            seconds, event_count = info.committed_at - oldest.committed_at, info.event_count - oldest.event_count
+        return event_count / seconds if seconds > 0 else None
 
 
 def compute_queue_positions(status: ClusterStatus) -> dict[str, int]:

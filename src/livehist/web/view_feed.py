@@ -8,6 +8,7 @@ from typing import Any
 from livehist.client.client import Client
 from livehist.model.client_messages import OutputSelection
 from livehist.model.queries import Status
+from livehist.model.timeline import Timeline
 from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
 from livehist.web.plots import PlotCatalog
@@ -46,6 +47,7 @@ class ViewFeed(Feed):
         self._description: list[dict[str, Any]] = []
         self._catalog = PlotCatalog()
         self._rate_estimator = RateEstimator()
+        self._timeline: tuple[int, Timeline] = (-1, [])  # With the sequence of the final view that it describes.
         self._view: View | None = None
 
     def update_subscription(self, subscription: Subscribe) -> None:
@@ -55,7 +57,7 @@ class ViewFeed(Feed):
             if len(self._subscriptions) > MAX_VIEWER_COUNT:
                 del self._subscriptions[next(iter(self._subscriptions))]
             if not self._published_requests.issuperset(subscription.requests):
-                self._run_in_background("slice request", self._refresh_view)
+                self._run_in_background("slice request", self._refresh_view, retry=True)
 
     def publish_last_view(self) -> None:
         """Fetch and publish the latest view with its hidden plots, before the page loses its back end."""
@@ -65,7 +67,7 @@ class ViewFeed(Feed):
         thread.join(LAST_VIEW_TIMEOUT_SECONDS)
 
     def _can_change(self) -> bool:
-        return self._view is None or self._view.status not in (Status.COMPLETE, Status.CANCELLED, Status.FAILED)
+        return self._view is None or self._view.status not in (Status.COMPLETE, Status.CANCELLED)
 
     def _poll_cluster(self) -> None:
         self._refresh_view(self._view.sequence if self._view else -1)
@@ -80,7 +82,9 @@ class ViewFeed(Feed):
         slices = [Slice(catalog, request) for plot_id, request in visible.items() if plot_id in catalog.plots_by_id]
         hidden_plots = (plot for plot in catalog.plots_by_id.values() if plot.id not in visible)
         remaining_bin_count = MAX_UNREQUESTED_BIN_COUNT
-        for plot in itertools.islice(hidden_plots, MAX_UNREQUESTED_PLOT_COUNT * self._includes_hidden_plots):
+        page_plots = self._page_feed._catalog.plots_by_id if self._page_feed else {}
+        for own_plot in itertools.islice(hidden_plots, MAX_UNREQUESTED_PLOT_COUNT * self._includes_hidden_plots):
+            plot = page_plots.get(own_plot.id, own_plot)
             dataset = plot.default_map_dataset if "y" in plot.default_roles else None
             item = Slice(catalog, changed.get(plot.id) or SliceRequest(plot.id, plot.default_roles, dataset))
             if item.count_bins() <= remaining_bin_count:
@@ -102,7 +106,11 @@ class ViewFeed(Feed):
             elif described.description != description:
                 description = described.description
                 page_info = self._page_feed._get_query().last_info if self._page_feed else view.info
-                catalog = PlotCatalog(description, view.info.datasets, groups_datasets=len(page_info.datasets) > 1)
+                catalog = PlotCatalog(
+                    description, view.info.datasets, len(page_info.datasets) > 1, self._catalog.plots_by_id
+                )
+            if view.status.is_final:
+                self._fetch_timeline(view.sequence)
             with self._lock:
                 slices = self._resolve_slices(catalog)
                 is_latest = self._view is None or view.sequence >= self._view.sequence
@@ -113,12 +121,16 @@ class ViewFeed(Feed):
                     self._publish_view(view, slices)
                     return
 
+    def _fetch_timeline(self, sequence: int) -> None:
+        if sequence > self._timeline[0]:
+            self._timeline = sequence, self._get_query().get_timeline()
+
     def _publish_view(self, view: View, slices: list[Slice]) -> None:
         outputs = flatten_outputs(view.outputs)
         scaled = {
             path: item for path, item in flatten_outputs(view.scaled_outputs).items() if item is not outputs[path]
         }
-        summary = summarize_view(view, self._rate_estimator.update_rate(view.info))
+        summary = summarize_view(view, self._rate_estimator.update_rate(view.info, self._timeline[1]))
         self._view, self._published_requests = view, {item.request for item in slices}
         self._publish_message(
             "view", {"summary": summary, "slices": [item.build_message(outputs, scaled) for item in slices]}

@@ -1,11 +1,13 @@
 """Analyses for the tests of the live pages, in a module of their own so that executors import no browser library."""
 
 import time
+from pathlib import Path
 
 import awkward as ak
 import hist
 import numpy as np
 
+CJK_LABEL = "横運動量"
 MARKUP = "<b id='markup'>p_T</b> & <i>η</i>"
 
 
@@ -68,3 +70,76 @@ def fill_regions(events):
     for region, weight in events.metadata["weights"].items():
         histogram.fill(region, weight=weight)
     return {"regions": histogram}
+
+
+def fill_chunk_dependent_weights(events):
+    met, jet_counts, weight = np.full(len(events), 50), events.nJet.to_numpy(), float(events.MET_pt[0])
+    channels = hist.Hist.new.Reg(5, 0, 100, name="met").StrCat(["jets", "none"], name="channel").Weight()
+    jets = hist.Hist.new.Reg(5, 0, 100, name="met").Int(0, 1, growth=True, name="jets").Weight()
+    return {
+        "channels": channels.fill(met, np.where(jet_counts, "jets", "none"), weight=weight),
+        "jets": jets.fill(met, jet_counts, weight=weight),
+    }
+
+
+def fill_variations(events):
+    """The bin of each variation has its weight from the metadata, once for each chunk."""
+    histogram = hist.Hist.new.StrCat([], name="dataset", growth=True).StrCat([], name="variation", growth=True)
+    histogram = histogram.Reg(1, 0, 1).Weight()
+    for variation, weight in events.metadata["weights"].items():
+        histogram.fill(events.metadata["dataset"], variation, 0.5, weight=weight)
+    return {"variations": histogram}
+
+
+def fill_processes(weight_by_process, bin_count=1):
+    """Fill the central bin. Every other bin has the weight 1."""
+    histogram = hist.Hist.new.StrCat([], name="process", growth=True).Reg(bin_count, 0, bin_count).Weight()
+    for process, weight in weight_by_process.items():
+        weights = np.where(np.arange(bin_count) == bin_count // 2, weight, 1)
+        histogram.fill(process, np.arange(bin_count), weight=weights)
+    return histogram
+
+
+def fill_configured_processes(events):
+    return {"processes": fill_processes(events.metadata["weights"])}
+
+
+def fill_sample_layouts(events):
+    """Data equal the sum of the backgrounds in each layout."""
+    dataset = events.metadata["dataset"]
+    by_process = fill_processes({"data": 13, "data_driven_qcd": 6} if dataset == "data" else {"ttbar": 7})
+    part = hist.Hist.new.Reg(1, 0, 1).Weight().fill(0.5, weight=5)
+    by_dataset = hist.Hist.new.StrCat([], name="dataset", growth=True).Reg(1, 0, 1).Weight().fill(dataset, 0.5)
+    return {
+        "processes": by_process,
+        "met": part,
+        dataset: {"met": part, "data set axis": by_dataset, "process axis": by_process},
+    }
+
+
+def fill_extreme_values(events):
+    diagonal = 100 * np.arange(10) + 3 * np.arange(10) + 20
+    overflow = hist.Hist.new.Reg(1, 0, 1).Weight().fill([0.5, 2], weight=[1, np.nan])
+    return {
+        "nan": fill_processes({"broken": np.nan, "healthy": 5, "data": 5}, 3),
+        "infinity": fill_processes({"broken": np.inf, "healthy": 5}),
+        "overflow": overflow,
+        "infinite map": hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).Double().fill(0.5, 0.5, weight=-np.inf),
+        "weighted cuts": {"all": 0.5100000000000001, "same": 0.5100000000000001, "half": 0.25500000000000006},
+        "nan cuts": {"all": 10.0, "broken": np.nan},
+        "unbounded": hist.Hist.new.Var([0, 100, np.inf]).Weight().fill([50, 200]),
+        "from zero": hist.Hist.new.Reg(10, 0, 100, label=CJK_LABEL).Weight().fill([5, 50]),
+        "sparse map": hist.Hist.new.Reg(1000, 0, 1000).Reg(1000, 0, 1000).Double().fill(diagonal, diagonal),
+        "zero means": hist.Hist.new.StrCat(["a", "b"]).Reg(1, 0, 1).Mean().fill(["a"] * 2, [0.5] * 2, sample=[0, 0]),
+        "weighted means": hist.Hist.new.Reg(1, 0, 1).Mean().fill([0.5] * 2, sample=[1, 3], weight=[9, 9]),
+    }
+
+
+def fill_huge_integers(events):
+    return {"met": hist.Hist.new.Reg(1, 0, 1).Weight().fill(0.5), "huge": {"large": 10**400, "larger": 10**5000}}
+
+
+def fail_until_file_exists(events):
+    if not Path(events.metadata["path"]).exists():
+        raise ValueError("the file does not exist yet")
+    return {"met": hist.Hist.new.Reg(1, 0, 1).Double().fill(np.zeros(len(events)))}

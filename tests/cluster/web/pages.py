@@ -1,5 +1,7 @@
 """Helpers for the tests of the live pages."""
 
+import re
+
 from playwright.sync_api import expect
 
 from livehist.testing.generator import write_file
@@ -16,6 +18,18 @@ def register_dataset(client, roots, name, seed):
 
 def get_card(page, title):
     return page.get_by_role("region", name=title, exact=True)
+
+
+def show_card(page, title):
+    card = get_card(page, title)
+    card.scroll_into_view_if_needed()
+    expect(card).to_have_attribute("aria-busy", "false")
+    return card
+
+
+def list_ticks(card, anchor):
+    texts = card.locator(f'svg text[text-anchor="{anchor}"]').all_text_contents()
+    return [float(text) for text in texts if re.fullmatch(r"[-.\de]+", text)]
 
 
 def check_central_bin(card, expected_text):

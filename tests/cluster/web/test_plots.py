@@ -14,7 +14,7 @@ from tests.cluster.web.analyses import (
     fill_regions,
     fill_unusual_histograms,
 )
-from tests.cluster.web.pages import FIRST_SERIES_COLOR, check_central_bin, get_card
+from tests.cluster.web.pages import FIRST_SERIES_COLOR, check_central_bin, get_card, list_ticks, show_card
 
 
 @pytest.fixture(scope="module")
@@ -22,18 +22,6 @@ def query(client):
     query = client.submit(fill_unusual_histograms, ["data", "dy"])
     query.result()
     return query
-
-
-def show_card(page, title):
-    card = get_card(page, title)
-    card.scroll_into_view_if_needed()
-    expect(card).to_have_attribute("aria-busy", "false")
-    return card
-
-
-def list_ticks(card, anchor):
-    texts = card.locator(f'svg text[text-anchor="{anchor}"]').all_text_contents()
-    return [float(text) for text in texts if re.fullmatch(r"[-.\de]+", text)]
 
 
 def drag_pointer(page, card, start_fraction, stop_fraction):
@@ -96,7 +84,7 @@ def test_earlier_query_is_overlaid(client, server, page):
     expect(card).to_contain_text(earlier.id)
     assert max(list_ticks(card, "end")[-2:]) < 1.5
     page.get_by_label("scale to whole data sets").uncheck()
-    assert list_ticks(card, "end")[-1] >= 2
+    expect(card).not_to_contain_text("This / earlier")
 
 
 def test_exported_files_have_the_plot_on_the_screen(server, page, query):

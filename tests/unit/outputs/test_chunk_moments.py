@@ -1,9 +1,16 @@
 import hist
+import numpy as np
 import pytest
+from pyroaring import BitMap
 
+from livehist.executor.run_sum import RunSum
+from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import OutputSelection
+from livehist.model.files import FileRecord
+from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import MOMENT_SUMS_KEY
 from livehist.outputs.chunk_moments import select_moments
+from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 
 
@@ -14,5 +21,38 @@ def test_selected_bin_of_a_growing_axis_is_found_by_its_category(bin_index, expe
 
     outputs = Outputs.from_user(fill_categories("a", "b", "b"), 0)
     moments = Outputs.from_user({MOMENT_SUMS_KEY: fill_categories("b", "b")}, 0)
-    selected = select_moments(moments, outputs, [OutputSelection(("h",), (bin_index,))]).to_user()
-    assert (selected[MOMENT_SUMS_KEY]["h"].sum() if selected else None) == expected
+    histogram = select_moments(moments, outputs, [OutputSelection(("h",), (bin_index,))]).to_user()[MOMENT_SUMS_KEY][
+        "h"
+    ]
+    assert (None if histogram is None else histogram.sum()) == expected
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_selection_has_the_estimates_of_the_whole_histogram(seed):
+    rng = np.random.default_rng(seed)
+    names = ["data", "dy"][: 1 + seed % 2]
+    plan = ChunkPlan({name: [FileRecord(f"{name}.root", "Events", 1, 2000, b"", (0, 2000))] for name in names}, 10)
+    total = RunSum(names)
+    for chunk in plan.build_chunks(BitMap(rng.choice(len(plan.all_chunks), 40, replace=False).tolist())):
+        axes = hist.Hist.new.StrCat([], growth=True).Reg(3, 0, 1).StrCat([], growth=True).Int(0, 1, growth=True)
+        histogram = axes.Weight() if seed % 4 < 2 else axes.Double()
+        regions, counts = rng.choice(["a", "b", str(rng.integers(9))], 10), rng.integers(-1, 2, 10)
+        counts[0] = rng.integers(-1, 2) if chunk.has_moments else rng.integers(-3, 4)
+        weights = {"weight": rng.exponential(5)} if seed % 4 < 2 else {}
+        histogram.fill(chunk.dataset, rng.normal(rng.random(), 0.1, 10), regions, counts, **weights)
+        total.add_chunk(chunk, {("h", 1): [None, histogram]})
+    partial = total.finish_partial(None)
+    event_count = plan.count_events(partial.coverage)
+    info = QueryInfo("", "", "", [], QueryOptions(), 0, 0, plan.total_event_count, Status.STOPPED, 1, event_count)
+    whole = partial.build_view(info, plan, {}).scaled_outputs["h", 1][1]
+    for _ in range(20):
+        items = [
+            "keep",
+            *(["keep", "sum", "sum", int(rng.integers(size))][rng.integers(4)] for size in whole.shape[1:]),
+        ]
+        selections = [OutputSelection(("('h', 1)", 1), tuple(items))]
+        moments = select_moments(partial.moments, partial.outputs, selections).round()
+        selected = Partial(partial.coverage, partial.outputs.select(selections), {}, moments)
+        view = Partial.decode(b"".join(selected.encode())).build_view(info, plan, {})
+        expected = whole[{index: sum if item == "sum" else item for index, item in enumerate(items) if item != "keep"}]
+        np.testing.assert_allclose(view.scaled_outputs["h", 1][1].variances(flow=True), expected.variances(flow=True))

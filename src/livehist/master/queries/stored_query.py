@@ -34,6 +34,7 @@ from livehist.model.files import DatasetInfo
 from livehist.model.message import Done, Message
 from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
+from livehist.model.timeline import MAX_TIMELINE_EVENTS
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.tree import Outputs
 from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
@@ -44,7 +45,6 @@ from livehist.tasks import get_time
 
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
-MAX_TIMELINE_EVENTS = 100
 PUBLICATION_POLL_SECONDS = 0.05
 
 

@@ -17,15 +17,21 @@ export function formatTicks(values) {
   );
 }
 
-/** JSON has no NaN or infinity, so the back end sends them as null. */
+/** The back end sends NaN and the infinities as strings, and an absent value as null, which becomes undefined. */
+export function decodeValue(value) {
+  return value === null ? undefined : Number(value);
+}
+
 export function formatValue(value, digitCount = 6) {
-  if (value === null || Number.isNaN(value)) return "no value";
+  if (value === undefined) return "no value";
   return String(Number.isInteger(value) ? value : Number(value.toPrecision(digitCount)));
 }
 
 /** Round down, so that partial coverage never reads 100%. */
 export function formatPercent(count, totalCount) {
-  return `${totalCount ? Math.floor((1000 * count) / totalCount) / 10 : 100}%`;
+  if (count === totalCount || !totalCount) return "100%";
+  const permille = Math.floor(1000 * (count / totalCount) + 1e-9); // The quotient may be just below a round value.
+  return `${(count < totalCount ? Math.min(permille, 999) : permille) / 10}%`;
 }
 
 export function formatDuration(seconds) {
@@ -35,13 +41,17 @@ export function formatDuration(seconds) {
 }
 
 /** The back end sends an infinite edge as the largest finite number. */
-function formatEdge(edge) {
-  return formatValue(Math.abs(edge) < Number.MAX_VALUE ? edge : edge * Infinity);
+export function decodeEdge(edge) {
+  return Math.abs(edge) < Number.MAX_VALUE ? edge : edge * Infinity;
+}
+
+export function formatInterval(lower, upper) {
+  return `[${formatValue(decodeEdge(lower))}, ${formatValue(decodeEdge(upper))})`;
 }
 
 export function formatBin(axis, index) {
   if (axis.categories) return axis.categories[index];
-  return `[${formatEdge(axis.edges[index])}, ${formatEdge(axis.edges[index + 1])})`;
+  return formatInterval(axis.edges[index], axis.edges[index + 1]);
 }
 
 export function formatTime(unixTime) {

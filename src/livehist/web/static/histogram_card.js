@@ -7,8 +7,14 @@ import { buildMapScene } from "./map_chart.js";
 import { alignSlices, describeEarlierQuery } from "./overlay.js";
 import { buildSelectors, buildToggles } from "./plot_controls.js";
 import { describeCoverage, hasUniformCoverage } from "./query_summary.js";
-import { encodePng, encodeSvg, resolveColors } from "./scene.js";
+import { encodePng, encodeSvg, rasterizeUnsupportedTexts, resolveColors } from "./scene.js";
 import { buildStepScene } from "./step_chart.js";
+
+/** A mean of 0 has entries, and so has a bin whose weights cancel. */
+function hasEntries({ values, errors, flow }, { isProfile }) {
+  if (isProfile) return values.some((value) => value !== null);
+  return [...values, ...(errors ?? []), ...flow].some((value) => value !== 0);
+}
 
 export class HistogramCard {
   #controls = createElement("div.lh-controls");
@@ -51,12 +57,12 @@ export class HistogramCard {
     const captions = [`${this.#describeSelection()}.`, earlier ? `This query: ${coverage}` : coverage];
     for (const [text, predicate] of [
       ["Not varied", (series) => series.is_nominal],
-      ["No entries", (series) => series.label && ![...series.values, ...series.flow].some(Boolean)],
+      ["No entries", (series) => series.label && !hasEntries(series, style)],
     ]) {
       const labels = slice.series.filter(predicate).map((series) => series.label);
       if (labels.length) captions.push(`${text}: ${labels.join(", ")}.`);
     }
-    if (style.hasRatio && !slice.y && !hasUniformCoverage([current, ...(earlierSlice ? [earlier] : [])])) {
+    if (style.hasRatio && !slice.y && !hasUniformCoverage([current, ...(earlierSlice ? [earlier] : [])], isExact)) {
       style.hasRatio = style.isProfile; // Means do not grow with the coverage.
       if (!style.hasRatio) captions.push("No ratio: the data sets are covered unequally.");
     }
@@ -124,7 +130,7 @@ export class HistogramCard {
     if (!this.#chart.scene) return;
     const scene = resolveColors(this.#chart.scene, this.element);
     const fileName = `${this.#plot.title.replace(/[^\p{L}\p{N}]+/gu, "_")}.${format.toLowerCase()}`;
-    if (format === "PDF") this.#exportPdf(fileName, scene);
+    if (format === "PDF") this.#exportPdf(fileName, rasterizeUnsupportedTexts(scene));
     else downloadFile(fileName, format === "SVG" ? encodeSvg(scene) : await encodePng(scene));
   }
 }

@@ -1,18 +1,33 @@
 // What a 1D chart draws for the series of a slice: stacks, points, an earlier query and their ratios.
 // A layer has `values`, `errors`, `color` and a `mark`: "area", "band", "steps", "outline", "dashes" or "points".
 
+import { decodeValue } from "./format.js";
 import { TEXT_COLOR } from "./scene.js";
 
 // Petroff's ten colours, which remain distinct under colour-vision deficiency.
 const SERIES_COLORS = "#3f90da #ffa90e #bd1f01 #94a4a2 #832db6 #a96b59 #e76300 #b9ac70 #717581 #92dadd".split(" ");
 
-/** Return the series of `slice` with the contents that `style` selects. Absent values become NaN. */
+/** Return the series of `slice` with the contents that `style` selects. An unbounded bin has no value per width. */
 export function selectContents(slice, style, binSizes) {
-  const divide = (values) => values?.map((value, index) => (value ?? NaN) / (style.isPerWidth ? binSizes[index] : 1));
+  const computeDensity = (value, index) => (Number.isFinite(binSizes[index]) ? value / binSizes[index] : undefined);
+  const divide = (values) => values?.map(decodeValue).map(style.isPerWidth ? computeDensity : (value) => value);
   return slice.series.map((series) => {
     const contents = style.isExact ? series : (series.scaled ?? series);
-    return { ...series, values: divide(contents.values), errors: divide(contents.errors), flow: contents.flow };
+    const flow = contents.flow.map(decodeValue);
+    return { ...series, values: divide(contents.values), errors: divide(contents.errors), flow };
   });
+}
+
+/** Return the captions for the bins of `allSeries`, from `selectContents`, whose contents cannot be drawn. */
+export function describeUndrawnBins(allSeries, { isPerWidth }, binSizes) {
+  const descriptions = allSeries.flatMap(({ label = "", values }) => {
+    const count = values.filter((value) => value !== undefined && !Number.isFinite(value)).length;
+    return count ? [`${count} ${count === 1 ? "bin" : "bins"}${label && ` of ${label}`}`] : [];
+  });
+  return [
+    ...(descriptions.length ? [`NaN or infinite: ${descriptions.join(", ")}.`] : []),
+    ...(isPerWidth && !binSizes.every(Number.isFinite) ? ["An unbounded bin has no value per width."] : []),
+  ];
 }
 
 /** Errors add in quadrature. */
@@ -21,9 +36,9 @@ function addLayers(left, right) {
   return { ...right, values: right.values.map((value, index) => value + left.values[index]), errors };
 }
 
-/** A non-zero value over zero gives an infinite ratio. */
+/** A non-zero value over zero gives an infinite ratio. There is no ratio to an infinite value. */
 function divideLayers(layer, { values }) {
-  const divide = (value, index) => value / values[index];
+  const divide = (value, index) => (Number.isFinite(values[index]) ? value / values[index] : NaN);
   return { ...layer, values: layer.values.map(divide), errors: layer.errors?.map(divide).map(Math.abs) };
 }
 
@@ -37,11 +52,20 @@ export function assignMarks(allSeries, { isStacked, isProfile }) {
   }));
 }
 
-/** Return the areas on one side of zero, outermost first. `clamp` is `Math.max` or `Math.min`. */
+/** Give each of `earlierSeries` the colour of its counterpart in `allSeries`, or else one that none of those has. */
+export function matchColors(earlierSeries, allSeries) {
+  let colorIndex = allSeries.filter(({ color }) => color !== TEXT_COLOR).length;
+  const findColor = ({ label }) =>
+    allSeries.find((series) => series.label === label)?.color ?? SERIES_COLORS[colorIndex++ % SERIES_COLORS.length];
+  return earlierSeries.map((series) => ({ ...series, color: findColor(series) }));
+}
+
+/** Return the areas of finite values on one side of zero, outermost first. `clamp` is `Math.max` or `Math.min`. */
 function stackAreas(samples, clamp) {
   const areas = [];
   for (const series of samples) {
-    const area = { ...series, label: null, values: series.values.map((value) => clamp(value, 0)) };
+    const values = series.values.map((value) => (Number.isFinite(value) ? clamp(value, 0) : 0));
+    const area = { ...series, label: null, values };
     if (area.values.some(Boolean)) areas.unshift(areas[0] ? addLayers(areas[0], area) : area);
   }
   return areas;

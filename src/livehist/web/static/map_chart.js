@@ -1,9 +1,10 @@
-// The scene of a 2D histogram. Empty bins, and non-positive bins on a log scale, are not painted.
+// The scene of a 2D histogram. Empty bins, and non-positive bins on a log scale, are not painted. NaN and infinite bins
+// are red. A pixel that contains several bins shows the one with the largest magnitude.
 
 import { createElement } from "./dom.js";
 import { formatBin, formatValue } from "./format.js";
 import { drawAnnotations, drawPanels, drawVerticalAxis } from "./frame.js";
-import { selectContents } from "./layers.js";
+import { describeUndrawnBins, selectContents } from "./layers.js";
 import { computeExtent, createScale, findBin, getEdges, getFullDomain, listTicks, listWidths } from "./scales.js";
 
 const COLOR_BAR_SPACE = 84;
@@ -22,12 +23,25 @@ const PALETTE = Array.from({ length: 256 }, (_, level) => {
   const channels = lower.map((value, channel) => Math.round(value + (upper[channel] - value) * (position - index)));
   return new Uint32Array(Uint8Array.of(...channels, 255).buffer)[0];
 });
+const NON_FINITE_COLOR = new Uint32Array(Uint8Array.of(228, 37, 54, 255).buffer)[0];
+
+/** Return the indexes of the bins at the pixel around `center`: the one at its centre, and those centred within it. */
+function listPixelBins(edges, scale, center) {
+  const indexes = [];
+  const ends = [-0.5, 0.5].map((offset) => scale.toValue(center + offset / PIXELS_PER_POINT));
+  const [lower, upper, centralIndex] = [Math.min(...ends), Math.max(...ends), findBin(edges, scale.toValue(center))];
+  for (let index = Math.max(0, findBin(edges, lower)); index < edges.length - 1 && edges[index] < upper; index++) {
+    const binCenter = (edges[index] + edges[index + 1]) / 2;
+    if (index === centralIndex || (binCenter >= lower && binCenter <= upper)) indexes.push(index);
+  }
+  return indexes;
+}
 
 /** `getPixel` receives the results of `locateColumn(x)` and `locateRow(y)`, and returns a palette entry or 0. */
 function paintImage(box, locateColumn, locateRow, getPixel) {
   const listCenters = (start, stop) =>
     Array.from(
-      { length: Math.max(1, (stop - start) * PIXELS_PER_POINT) },
+      { length: Math.max(1, Math.ceil((stop - start) * PIXELS_PER_POINT)) },
       (_, index) => start + (index + 0.5) / PIXELS_PER_POINT,
     );
   const columns = listCenters(box.left, box.right).map(locateColumn);
@@ -45,16 +59,19 @@ function paintImage(box, locateColumn, locateRow, getPixel) {
 export function buildMapScene(size, slice, earlierSlice, style, listCaptions) {
   const [xEdges, yEdges] = [slice.x, slice.y].map(getEdges);
   const binAreas =
-    style.isPerWidth && listWidths(xEdges).flatMap((width) => listWidths(yEdges).map((height) => width * height));
+    style.isPerWidth && listWidths(slice.x).flatMap((width) => listWidths(slice.y).map((height) => width * height));
   const [{ values, flow }] = selectContents(slice, style, binAreas);
-  const isPainted = (value) => (style.isLog ? value > 0 : style.isProfile ? Number.isFinite(value) : Boolean(value));
+  const isPainted = (value) => Number.isFinite(value) && (style.isLog ? value > 0 : style.isProfile || value !== 0);
+  const isNonFinite = (value) => value !== undefined && !Number.isFinite(value);
   const colorAxis = { domain: computeExtent(values.filter(isPainted), style.isLog), isLog: style.isLog };
   const levels = createScale(colorAxis, [0, 255]);
   const getColor = (value) => PALETTE[Math.round(levels.toPixel(value))];
-  const colors = values.map((value) => (isPainted(value) ? getColor(value) : 0));
+  const colors = values.map((value) => (isPainted(value) ? getColor(value) : isNonFinite(value) ? NON_FINITE_COLOR : 0));
+  const magnitudes = values.map((value) => (isPainted(value) ? Math.abs(value) : isNonFinite(value) ? Infinity : -1));
 
-  const flowCaptions = flow?.some(Boolean) ? [`Outside the axes: ${formatValue(flow[0] + flow[1], 4)}.`] : [];
-  const annotations = drawAnnotations(size, [], listCaptions(flowCaptions));
+  const captions = describeUndrawnBins([{ values }], style, binAreas);
+  if (flow.some((sum) => sum !== 0)) captions.unshift(`Outside the axes: ${formatValue(flow[0] + flow[1], 4)}.`);
+  const annotations = drawAnnotations(size, [], listCaptions(captions));
   const buildAxis = (axis, edges, zoom) => ({
     ...axis,
     domain: zoom ?? getFullDomain(edges),
@@ -67,11 +84,21 @@ export function buildMapScene(size, slice, earlierSlice, style, listCaptions) {
   ]);
   const [panel] = frame.panels;
   const getIndex = (column, row) => (column < 0 || row < 0 ? -1 : column * (yEdges.length - 1) + row);
+  const getLargestColor = (columns, rows) => {
+    let largestIndex = -1;
+    for (const column of columns) {
+      for (const row of rows) {
+        const index = getIndex(column, row);
+        if (largestIndex < 0 || magnitudes[index] > magnitudes[largestIndex]) largestIndex = index;
+      }
+    }
+    return colors[largestIndex];
+  };
   const map = paintImage(
     panel.box,
-    (pixel) => findBin(xEdges, panel.x.toValue(pixel)),
-    (pixel) => findBin(yEdges, panel.y.toValue(pixel)),
-    (column, row) => colors[getIndex(column, row)],
+    (pixel) => listPixelBins(xEdges, panel.x, pixel),
+    (pixel) => listPixelBins(yEdges, panel.y, pixel),
+    getLargestColor,
   );
   const bar = { ...panel.box, left: area.right + 10, right: area.right + 22 };
   const barScale = createScale(colorAxis, [bar.bottom, bar.top]);

@@ -6,7 +6,7 @@ import { describeCoverage } from "./query_summary.js";
 
 function isCutFlow(values) {
   const isNonIncreasing = values.every((value, index) => value >= 0 && (index === 0 || value <= values[index - 1]));
-  return values.length > 1 && values[0] > 0 && isNonIncreasing;
+  return values.length > 1 && values.every(Number.isFinite) && values[0] > 0 && isNonIncreasing;
 }
 
 function createNumberCells({ values, texts }, hasEfficiencies) {

@@ -112,7 +112,7 @@ export class QueryPage {
   }
 
   #downloadRanges() {
-    if (this.#ranges) this.#saveFile(this.#ranges);
+    if (this.#ranges && this.#ranges.sequence === this.#summary?.sequence) this.#saveFile(this.#ranges);
     else this.#send({ type: "get_ranges" });
   }
 

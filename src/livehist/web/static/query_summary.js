@@ -17,11 +17,11 @@ export function describeCoverage(summary, parts, isExact) {
 }
 
 /** Return whether the series of all `views`, each with a `slice` and a `summary`, stand for one fraction of the events. */
-export function hasUniformCoverage(views) {
+export function hasUniformCoverage(views, isExact) {
   const fractions = views.flatMap(({ slice, summary }) =>
     summary.datasets
       .filter(([, , size]) => size)
-      .map(([, count, size]) => (count && slice.series.some((series) => series.scaled) ? 1 : count / size)),
+      .map(([, count, size]) => (count && !isExact && slice.series.some((series) => series.scaled) ? 1 : count / size)),
   );
   return Math.max(...fractions) <= (1 + COVERAGE_TOLERANCE) * Math.min(...fractions);
 }

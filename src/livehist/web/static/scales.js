@@ -1,6 +1,6 @@
 // Mappings from an axis's values to pixels, with their ticks.
 
-import { formatTicks } from "./format.js";
+import { decodeEdge, formatTicks } from "./format.js";
 
 /** Return the drawn edges. Category `index` occupies [index, index + 1), and an unbounded bin gets the mean width. */
 export function getEdges({ edges, size }) {
@@ -11,7 +11,9 @@ export function getEdges({ edges, size }) {
   return edges.map((edge) => Math.min(Math.max(edge, lower - width), upper + width));
 }
 
-export function listWidths(edges) {
+/** Return the true widths of the bins of `axis`. That of an unbounded bin is infinite. */
+export function listWidths(axis) {
+  const edges = axis.edges?.map(decodeEdge) ?? getEdges(axis);
   return edges.slice(1).map((edge, index) => edge - edges[index]);
 }
 

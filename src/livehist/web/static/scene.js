@@ -3,6 +3,9 @@
 export const TEXT_COLOR = "currentColor";
 const FONT_FAMILY = "Helvetica, Arial, sans-serif";
 const PNG_SCALE = 3;
+const TEXT_IMAGE_SCALE = 6;
+// The font of a PDF file has Latin, Greek and Cyrillic letters, punctuation, indices, arrows and mathematical operators.
+const OUTSIDE_PDF_FONT_PATTERN = /[^\0-\u02e9\u0300-\u034f\u0370-\u04ff\u1e00-\u1efb\u2000-\u209c\u2100-\u22ff]/u;
 const measuringContext = document.createElement("canvas").getContext("2d");
 
 export function measureText(text, size = 12) {
@@ -74,6 +77,26 @@ export function resolveColors(scene, element) {
   const resolveEntry = ([key, value]) => [key, key !== "text" && value === TEXT_COLOR ? color : value];
   const shapes = scene.shapes.map((shape) => Object.fromEntries(Object.entries(shape).map(resolveEntry)));
   return { width: scene.width, height: scene.height, shapes: [background, ...shapes] };
+}
+
+function rasterizeText({ text, x, y, size, anchor, angle, color, width }) {
+  const start = { start: 0, middle: -width / 2, end: -width }[anchor];
+  const transform = new DOMMatrix().translate(x, y).rotate(angle);
+  const corners = listCorners({ left: start - 1, right: start + width + 1, top: -1.2 * size, bottom: 0.4 * size });
+  const points = corners.map(([x, y]) => transform.transformPoint({ x, y }));
+  const { left, top, right, bottom } = new DOMQuad(...points).getBounds();
+  const canvas = document.createElement("canvas");
+  [canvas.width, canvas.height] = [right - left, bottom - top].map((length) => Math.round(TEXT_IMAGE_SCALE * length));
+  const context = Object.assign(canvas.getContext("2d"), { font: `${size}px ${FONT_FAMILY}`, fillStyle: color });
+  context.setTransform(new DOMMatrix().scale(TEXT_IMAGE_SCALE).translate(-left, -top).multiply(transform));
+  context.fillText(text, start, 0);
+  return { type: "image", box: { left, top, right, bottom }, png: canvas.toDataURL().split(",")[1] };
+}
+
+/** Return `scene`, whose colours are resolved, with an image in place of each text that a PDF file cannot show. */
+export function rasterizeUnsupportedTexts(scene) {
+  const isUnsupported = (shape) => shape.type === "text" && OUTSIDE_PDF_FONT_PATTERN.test(shape.text);
+  return { ...scene, shapes: scene.shapes.map((shape) => (isUnsupported(shape) ? rasterizeText(shape) : shape)) };
 }
 
 export function encodeSvg(scene) {

@@ -1,8 +1,8 @@
 // The scene of a 1D histogram, with an optional ratio panel.
 
-import { formatBin, formatValue } from "./format.js";
+import { formatBin, formatInterval, formatValue } from "./format.js";
 import { drawAnnotations, drawPanels } from "./frame.js";
-import { assignMarks, buildLayers, selectContents } from "./layers.js";
+import { assignMarks, buildLayers, describeUndrawnBins, matchColors, selectContents } from "./layers.js";
 import { computeExtent, findBin, getEdges, getFullDomain, listWidths } from "./scales.js";
 import { TEXT_COLOR, createPath, listCorners } from "./scene.js";
 
@@ -75,7 +75,7 @@ function drawArrowheads({ values, color }, edges, indexes, { box, x }) {
 
 function listValues(layers, indexes, errorFactor) {
   return layers.flatMap(({ values, errors }) =>
-    indexes.map((index) => values[index] + errorFactor * (errors?.[index] || 0)),
+    indexes.map((index) => values[index] + (Number.isFinite(errors?.[index]) ? errorFactor * errors[index] : 0)),
   );
 }
 
@@ -95,7 +95,8 @@ function computeRatioDomain(layers, indexes) {
 function describeFlow(allSeries) {
   const describeGroup = (name, group) => {
     const sums = [0, 1].map((side) => group.reduce((sum, series) => sum + (series.flow?.[side] ?? 0), 0));
-    return sums.some(Boolean) ? [`${name} ${formatValue(sums[0], 4)}, overflow ${formatValue(sums[1], 4)}.`] : [];
+    if (sums.every((sum) => sum === 0)) return [];
+    return [`${name} ${formatValue(sums[0], 4)}, overflow ${formatValue(sums[1], 4)}.`];
   };
   const data = allSeries.filter((series) => series.is_data);
   const others = allSeries.filter((series) => !series.is_data);
@@ -117,14 +118,16 @@ function describeBin(axis, allSeries, earlierSeries, index) {
 
 export function buildStepScene(size, slice, earlierSlice, style, listCaptions) {
   const edges = getEdges(slice.x);
-  const binWidths = listWidths(edges);
+  const binWidths = listWidths(slice.x);
   const getSeries = (item) => (item ? assignMarks(selectContents(item, style, binWidths), style) : []);
   const allSeries = getSeries(slice);
-  const matchColor = (series) => (allSeries.find(({ label }) => label === series.label) ?? series).color;
-  const earlierSeries = getSeries(earlierSlice).map((series) => ({ ...series, color: matchColor(series) }));
+  const earlierSeries = matchColors(getSeries(earlierSlice), allSeries);
   const { layers, ratio } = buildLayers(allSeries, earlierSeries, style);
   const isHidden = (series) => style.hiddenLabels.includes(series.label);
-  const legend = allSeries
+  const earlierOnlySeries = earlierSeries
+    .filter(({ label }) => !style.isStacked && !allSeries.some((series) => series.label === label))
+    .map((series) => ({ ...series, mark: "dashes" }));
+  const legend = [...allSeries, ...earlierOnlySeries]
     .filter((series) => series.label)
     .map((series) => createLegendEntry(series, isHidden(series)));
   for (const [mark, label] of [
@@ -134,10 +137,14 @@ export function buildStepScene(size, slice, earlierSlice, style, listCaptions) {
   ]) {
     if (layers.some((layer) => layer.mark === mark)) legend.push(createLegendEntry({ label, mark, color: TEXT_COLOR }));
   }
-  const flowCaptions = describeFlow(allSeries.filter((series) => !isHidden(series)));
-  const annotations = drawAnnotations(size, legend, listCaptions(flowCaptions));
+  const isLog = style.isLogX && slice.x.edges && edges.at(-2) > 0;
+  const shownSeries = allSeries.filter((series) => !isHidden(series));
+  const captions = [...describeFlow(shownSeries), ...describeUndrawnBins(shownSeries, style, binWidths)];
+  if (isLog && edges[0] <= 0) {
+    captions.push(`The log axis omits ${formatInterval(slice.x.edges[0], getFullDomain(edges, true)[0])}.`);
+  }
+  const annotations = drawAnnotations(size, legend, listCaptions(captions));
 
-  const isLog = style.isLogX && edges.at(-2) > 0;
   const domain = style.zoom?.x && !(isLog && style.zoom.x[0] <= 0) ? style.zoom.x : getFullDomain(edges, isLog);
   const indexes = [...binWidths.keys()].filter((index) => edges[index + 1] > domain[0] && edges[index] < domain[1]);
   const hasRatio = style.hasRatio && ratio;
