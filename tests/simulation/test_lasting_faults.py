@@ -15,7 +15,6 @@ from livehist.model.queries import Status
 from tests.simulation.checker import Checker
 from tests.simulation.cluster import get_parent
 from tests.simulation.executors import SimulatedExecutors
-from tests.simulation.kernel import resolve_future
 from tests.simulation.scripted import CHUNK_COUNT, FAULT_SECONDS, run_script
 
 UNREPLICATED = (("s0-root",), ("s1-root",))
@@ -31,22 +30,18 @@ def test_query_completes_while_a_link_is_cut_in_one_direction(monkeypatch, sourc
     run_script(monkeypatch, cut_link)
 
 
-@pytest.mark.parametrize("sources", [("s0", "s1", "m0", "m1", "m2"), ("s1",)], ids=["every node", "one site"])
-def test_leader_that_cannot_be_reached_resigns_before_it_calls_data_missing(monkeypatch, sources):
+@pytest.mark.parametrize("blocks_all", [True, False], ids=["every node", "one site"])
+def test_leader_that_cannot_be_reached_resigns_before_it_calls_data_missing(monkeypatch, blocks_all):
     async def block_leader(script):
         await script.wait_for_coverage()
         [leader] = script.cluster.list_leaders()
-        for source in set(sources) - {leader.name}:
-            script.cut_link(source, leader.name)
+        if blocks_all:  # Like a firewall on its port, this leaves its own calls and its metadata store working.
+            leader.server.handle_message = lambda message: None
+        else:
+            script.cut_link("s1", leader.name)
         assert await script.wait_for_status(timeout=40) is Status.COMPLETE
 
-    if len(sources) > 1:  # A simulated cut would also drop the responses to the leader's own calls.
-        monkeypatch.setattr("tests.simulation.network.Call._send_outcome", send_outcome_through_firewall)
     run_script(monkeypatch, block_leader, master_count=3, replicas=UNREPLICATED)
-
-
-def send_outcome_through_firewall(call, outcome, _):
-    call._world.loop.call_later(0.02, resolve_future, call._outcome, outcome)
 
 
 @pytest.mark.parametrize("readers", [["s0w0"], ["s0w0", "s0w1", "s1w0"]], ids=["one worker", "all but one"])
