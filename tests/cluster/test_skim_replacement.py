@@ -138,4 +138,46 @@ def test_friend_of_a_skim_without_rows_is_read(cluster):
     skims = ClusterSkims(client := cluster.connect("friend_owner"))
     skims.write_skim("empty", "main", limit=0)
     client.submit(lambda events: livehist.Friend({"twice": 2 * events.id}, "friend"), "empty").result(120)
-    assert client.submit(lambda events: len(events.twice), "empty", friends="friend").result(120).outputs == 0
+    assert (
+        client.submit(lambda events: len(events.twice), "empty", friends="friend", empty_files=True).result(120).outputs
+        == 0
+    )
+
+
+@pytest.fixture(params=["cluster", "local"])
+def run_samples(request, data_directory, tmp_path):
+    """Return a function that runs an analysis of the samples "0" and "1", and one that counts a skim's rows."""
+    if request.param == "local":
+        fileset = {name: data_directory / f"{name}.root" for name in "01"}
+        run = functools.partial(livehist.run_local, paths=fileset, derived_directory=tmp_path)
+        return run, LocalSkims(data_directory, tmp_path).count_rows
+    client = request.getfixturevalue("cluster").connect(tmp_path.name)
+    fileset = {name: {"files": {f"{name}.root": "Events"}} for name in "01"}
+
+    def run_query(analysis, **options):
+        return client.submit(analysis, fileset, **options).result(120)
+
+    return run_query, ClusterSkims(client).count_rows
+
+
+def test_sample_without_selected_entries_empties_its_skim_or_fails_the_query(run_samples):
+    def write_own_skim(events, needs_events=False):
+        assert len(events) or not needs_events
+        return livehist.Snapshot({"id": events.id}, f"skim_{events.metadata['dataset']}", replace=True)
+
+    run, count_rows = run_samples
+    run(write_own_skim)
+    entries = run(lambda events: livehist.EntryList(events.id < 50)).outputs
+    assert run(lambda events: [int(max(events.id))], entries=entries).outputs == [49]
+    with pytest.raises(QueryFailedError, match="skim_1' would keep its earlier rows"):
+        run(functools.partial(write_own_skim, needs_events=True), entries=entries)
+    assert run(write_own_skim, entries=entries).outputs == {"skim_0": 50}
+    assert [count_rows("skim_0"), count_rows("skim_1")] == [50, 0]
+    run(functools.partial(write_own_skim, needs_events=True), entries=entries)
+
+
+def test_analysis_that_needs_events_reads_a_skim_without_rows(cluster):
+    skims = ClusterSkims(client := cluster.connect("reader"))
+    skims.write_skim("empty", "main", limit=0)
+    for datasets, expected in [(["empty", "main"], [99, 199]), (["empty"], {})]:
+        assert client.submit(lambda events: [int(max(events.id))], datasets).result(120).outputs == expected

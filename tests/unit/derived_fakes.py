@@ -2,8 +2,6 @@
 
 from collections import defaultdict
 
-from pyroaring import BitMap
-
 from livehist.master.derived.audit import Inventory, References
 from livehist.master.derived.machine import (
     DerivedMachine,
@@ -20,7 +18,6 @@ from livehist.master.derived.references import assign_replicas
 from livehist.model.derived import DerivedPart, Encoding, JobTag, Target, build_file_name, compute_listing_digest
 from livehist.model.derived_messages import RecomputeChunk
 from livehist.model.files import FileRecord
-from livehist.outputs.partial import Partial
 from tests.unit.scheduling_fakes import build_job
 
 TAG = JobTag("abcdef01", 1)
@@ -36,6 +33,7 @@ class FakeStores:
     """A root's first letter is its site. `disks` has, by root, whether the copy of each name is intact.
 
     Repairs that copy files wait while `delays_repairs`, and the tasks of publications while `delays_attempts`.
+    With `has_reader`, the manifest is that of a running query.
     """
 
     def __init__(self, roots):
@@ -43,10 +41,10 @@ class FakeStores:
         self.disks = defaultdict(dict)
         self.nodes, self.full_roots = {}, set()
         self.manifest_files, self.saved_files, self.is_running = [], [], False
-        self.delays_repairs = self.delays_attempts = False
+        self.delays_repairs = self.delays_attempts = self.has_reader = False
         self.delayed_commands, self.recomputed_ranks = [], []
         self.is_draining_by_root = {}
-        self.now = 0.0
+        self.now, self.restart_count = 0.0, 0
         self.attach_nodes(*roots.split())
 
     def attach_nodes(self, *roots, incarnation="first", host="host"):
@@ -73,11 +71,10 @@ class FakeStores:
 
     def start_publication(self, files, type_keys):
         job, plan = build_job("ab")
-        total, items = Partial(BitMap([0, 1])), enumerate(zip(files, type_keys, strict=True))
+        items = enumerate(zip(files, type_keys, strict=True))
         parts = (DerivedPart(file, rank, 0, b"", Encoding(), key) for rank, (file, key) in items)
-        total.derived = {TARGET: tuple(parts)}
         self.saved_files, self.is_running = list(files), True
-        self.machine.add_publication(publication := Publication(job, plan, total, (), self.now))
+        self.machine.add_publication(publication := Publication(job, plan, {TARGET: tuple(parts)}, {}, (), self.now))
         return publication
 
     def list_intact_roots(self, name):
@@ -112,8 +109,10 @@ class FakeStores:
                 self.machine.receive_inventory(query_id, inventory, self.now)
             case RepairFiles(query_id):
                 self.machine.finish_repair(query_id, self._repair_files(command), self.now)
-            case UpdateManifests(query_id, _, moved):
-                self.manifest_files = [assign_replicas(file, moved) for file in self.manifest_files]
+            case UpdateManifests(query_id, _, moved, restarts_jobs):
+                self.restart_count += restarts_jobs
+                if restarts_jobs or not self.has_reader:
+                    self.manifest_files = [assign_replicas(file, moved) for file in self.manifest_files]
                 self.machine.finish_update(query_id, self.now)
             case StartAttempt(_, task, root):
                 self.machine.finish_attempt(command, self._write_part(task.request, root), self.now)

@@ -170,3 +170,28 @@ def test_drain_closes_the_store_and_waits_for_a_file_that_may_still_be_saved(is_
     stores.machine.set_draining_roots(frozenset(), stores.now)
     stores.advance(0.5)
     assert not stores.is_draining_by_root["a0"]
+
+
+def test_drain_does_not_wait_for_a_site_that_takes_no_copy():
+    stores = FakeStores("a0 a1 a2 b0 b1")
+    stores.full_roots, name = {"b0", "b1"}, stores.add_published_file("a0 a1")
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    stores.advance(10)
+    assert not stores.machine.is_needed("a0")
+    stores.full_roots.clear()
+    stores.advance(60)
+    assert list_sites(stores.list_intact_roots(name)) == ["a", "a", "b"]
+    assert sorted(stores.manifest_files[0].replicas) == stores.list_intact_roots(name)
+
+
+def test_reader_gets_a_new_job_only_once_none_of_its_replicas_is_left():
+    stores = FakeStores("a0 a1 a2 a3 b0")
+    stores.has_reader = True
+    stores.add_published_file("a0 a1")
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    stores.advance(20)
+    assert (stores.restart_count, stores.machine.is_needed("a0")) == (0, False)
+    stores.detach_nodes("a0", "a1")
+    stores.advance(2)
+    assert stores.restart_count == 1
+    assert "b0" in stores.manifest_files[0].replicas

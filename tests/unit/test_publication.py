@@ -5,22 +5,21 @@ from collections import Counter
 import pytest
 from pyroaring import BitMap
 
+from livehist.catalog.derived import Product, group_small_parts
 from livehist.master.derived.publication import Publication
 from livehist.model.derived import DerivedPart, Encoding, Target
 from livehist.model.files import FileRecord
-from livehist.outputs.partial import Partial
 from tests.unit.derived_fakes import FakeStores, build_type_key
 from tests.unit.scheduling_fakes import build_job
 
 
 def create_publication(type_names):
     job, plan = build_job("ab")
-    total, parts = Partial(BitMap([0, 1])), []
+    parts = []
     for rank, type_name in enumerate(type_names):
         file = FileRecord(f"query/{rank}.root", "Events", 1, 10, b"", (0, 10), ("a", "b"))
         parts.append(DerivedPart(file, rank, 0, b"", Encoding(), build_type_key(type_name)))
-    total.derived = {Target("snapshot", "skim", "data"): tuple(parts)}
-    return Publication(job, plan, total, (), now=0.0)
+    return Publication(job, plan, {Target("snapshot", "skim", "data"): tuple(parts)}, {}, (), now=0.0)
 
 
 def fail_attempts(publication):
@@ -177,3 +176,10 @@ def test_parts_are_published_although_the_other_site_is_full(monkeypatch):
     stores.advance(20)
     assert stores.recomputed_ranks == []
     assert has_intact_files(stores, publication)
+
+
+def test_files_of_an_output_directory_need_no_promotion_after_an_upgrade():
+    files = [FileRecord(f"query/{rank}", "", 1, 0, b"", (0,)) for rank in range(2)]
+    parts = [DerivedPart(file, rank, 0, b"", None, bytes(16 + 8 * rank)) for rank, file in enumerate(files)]
+    groups = group_small_parts(Product([Target("files", "out", "data")], parts))
+    assert [group.needs_combination for group in groups] == [False, False]

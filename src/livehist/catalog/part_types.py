@@ -74,6 +74,6 @@ class TypeTemplates:
         own = self._templates[_get_name_key(part)]
         own_keys = set(map(_get_promotion_key, own))
         others = [item for item in self._common_templates if item.encoding == part.encoding]
-        if len(own) == 1 and all(_get_promotion_key(item) in own_keys for item in others):
+        if part.encoding is None or (len(own) == 1 and all(_get_promotion_key(item) in own_keys for item in others)):
             return []
         return [*others, *(item for item in own if item not in others)] if len(own) > 1 else others

@@ -82,7 +82,8 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             for file in files
         ]
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
-        result[dataset] += [replace(file, entries=NO_ENTRIES) for file in list_type_examples(files, result[dataset])]
+        examples = list(list_type_examples(files, result[dataset])) or ([] if result[dataset] else files[:1])
+        result[dataset] += [replace(file, entries=NO_ENTRIES) for file in examples]  # See also `empty_inputs`.
         matched_keys.update((item.dataset, item.file) for items in matches for item in items)
         has_unmatched_file |= not is_named and not all(matches)
     matched_datasets = {dataset for dataset, _ in matched_keys}

@@ -13,7 +13,15 @@ import msgspec
 from msgspec.structs import replace
 
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
-from livehist.catalog.derived import PartGroup, build_dataset_name, group_products, group_small_parts, list_group_files
+from livehist.catalog.derived import (
+    PartGroup,
+    build_dataset_name,
+    group_products,
+    group_small_parts,
+    group_targets,
+    list_group_files,
+)
+from livehist.catalog.empty_inputs import describe_stale_dataset
 from livehist.catalog.replacement import (
     SkimSource,
     SourceFile,
@@ -62,9 +70,23 @@ def _group_by_skim(files: list[FileRecord], input_root: str | None) -> dict[Path
     return files_by_directory
 
 
-def has_empty_skim(inputs: FilesByDataset, input_root: str | None) -> bool:
-    empty_files = [file for files in inputs.values() for file in files if not file.entry_count]
-    return any(_group_by_skim(empty_files, input_root))
+def check_stale_datasets(
+    job: Job, parts: PartsByTarget, silent_inputs: FilesByDataset, input_root: str | None, derived_directory: Path
+) -> None:
+    """Raise if the run replaces data sets, but not one that was made only from an input for which it wrote nothing."""
+    directories = {_locate_dataset(derived_directory, name) for name in group_targets(parts, job.user)}
+    if not silent_inputs or not any((directory / LOCAL_MANIFEST_NAME).exists() for directory in directories):
+        return
+    for path in sorted(derived_directory.glob(f"*/{LOCAL_MANIFEST_NAME}")):
+        manifest = _read_manifest(path.parent)
+        if path.parent in directories or not any(file.entry_count for file in manifest.files):
+            continue
+        old_names = {file.name for file in manifest.sources} | {skim.name for skim in manifest.skims}
+        for input_name, files in silent_inputs.items():
+            names = {locate_file(file.name, input_root) for file in files}
+            names.update(directory.name for directory in _group_by_skim(files, input_root) if directory)
+            if old_names and old_names <= names:
+                raise QueryFailedError(describe_stale_dataset(str(path.parent), input_name))
 
 
 def trace_sources(files: list[FileRecord], input_root: str | None, options: QueryOptions) -> Sources:

@@ -20,9 +20,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.catalog.derived import PartGroup, check_trees
+from livehist.catalog.empty_inputs import add_new_datasets, build_empty_chunks, list_empty_inputs
 from livehist.catalog.file_lists import DatasetSpec, check_metadata
 from livehist.catalog.replacement import Sources
 from livehist.catalog.selections import (
+    FilesByDataset,
     attach_friends,
     parse_entries,
     parse_friend_names,
@@ -36,8 +38,8 @@ from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.derived import (
     DEFAULT_DERIVED_DIRECTORY,
+    check_stale_datasets,
     export_datasets,
-    has_empty_skim,
     load_friend,
     trace_sources,
 )
@@ -168,6 +170,18 @@ class _LocalRun:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
             self._add_result(self._pool.execute_run(RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)))))
 
+    def process_empty_inputs(self, files_by_dataset: FilesByDataset) -> tuple[PartsByTarget, list[str]]:
+        """Return all derived files of the run, and the empty inputs for which the analysis has written nothing."""
+        parts, silent_inputs = self.partial.derived, []
+        file_by_input = {name: files_by_dataset[name][0] for name in list_empty_inputs(self._plan, parts)}
+        for chunk in build_empty_chunks(self._plan, file_by_input):
+            partial = self._pool.execute_run(RunSpec(self._job, [chunk], [self._prepare_file(chunk)])).partial
+            if partial is not None and partial.derived:
+                parts = add_new_datasets(parts, partial.derived, self._job.user)
+            else:
+                silent_inputs.append(chunk.dataset)
+        return parts, silent_inputs
+
     def build_result(self, name: str, submitted_at: float) -> View:
         info = QueryInfo(
             id=LOCAL_NAME,
@@ -283,9 +297,7 @@ def run_local(
         pool = _get_local_pool(os.getpid())
     code = replace(code, requirements=pool.resolve_lock(requirements))
     datasets = parse_paths(paths, tree)
-    files_by_dataset = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
-    if has_empty_skim(files_by_dataset, location):  # Without any call, earlier outputs would keep their rows.
-        options = replace(options, empty_files=True)
+    files_by_dataset = all_files = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     derived_path = Path(derived_directory).expanduser().absolute()
     if isinstance(friends, Mapping):
         files_by_dataset = attach_existing_friends(
@@ -305,9 +317,11 @@ def run_local(
     try:
         pool.start_job(job, artifacts, splits_by_chunk)
         run.process_chunks()
-        if run.partial.derived and not run.missing_chunks_by_reason:
+        parts, silent_inputs = run.process_empty_inputs(files_by_dataset)
+        if parts and not run.missing_chunks_by_reason:
+            check_stale_datasets(job, parts, {name: all_files[name] for name in silent_inputs}, location, derived_path)
             sources = {name: trace_sources(files, location, options) for name, files in files_by_dataset.items()}
-            pool.export_datasets(job, sources, run.partial.derived, derived_path)
+            pool.export_datasets(job, sources, parts, derived_path)
     finally:
         pool.end_job(job)
     return run.build_result(getattr(analysis, "__name__", type(analysis).__name__), submitted_at)

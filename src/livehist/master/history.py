@@ -17,6 +17,7 @@ PREFIX = "history/"
 RECORD_FORMAT_VERSION = 1
 MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only if a leader has seen a reference to them.
 SAVE_INTERVAL_SECONDS = 1.0
+UPGRADED_CLUSTER_ID = "upgraded"  # Of an earlier release's metadata. Each of its backups must get the same one.
 
 
 class _TermRecord(Struct, frozen=True):
@@ -29,7 +30,7 @@ class _TermRecord(Struct, frozen=True):
 
 
 class History:
-    """`cluster_id` is valid after `load`. Metadata without one, whether new or of an earlier release, gets one."""
+    """`cluster_id` is valid after `load`. New metadata gets a random one."""
 
     def __init__(self, store: FencedStore) -> None:
         self.cluster_id = ""
@@ -44,7 +45,7 @@ class History:
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
             self._job_counts[key.removeprefix(PREFIX)] = record.job_count
         keys = sorted(records, key=lambda key: records[key].index)
-        self.cluster_id = records[keys[-1]].cluster_id if keys else secrets.token_hex(8)
+        self.cluster_id = records[keys[-1]].cluster_id if keys else self._create_cluster_id()
         self._index = records[keys[-1]].index + 1 if keys else 0
         await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self._encode_record())
 
@@ -64,6 +65,9 @@ class History:
     def has_job(self, tag: JobTag, has_query_record: bool) -> bool:
         """A record of the job's query stands in for a count that its term has not saved."""
         return tag.token in self._job_counts and (has_query_record or tag.number <= self._job_counts[tag.token])
+
+    def _create_cluster_id(self) -> str:
+        return secrets.token_hex(8) if self._store.term == 1 else UPGRADED_CLUSTER_ID
 
     def _encode_record(self) -> dict[str, bytes]:
         record = _TermRecord(RECORD_FORMAT_VERSION, self.cluster_id, self._index, self._job_counts[self._token])

@@ -42,11 +42,15 @@ class CombineParts(Message):
 
 
 class RecomputeChunk(Message):
-    """To a worker: run the saved `chunk` again, with its `splits`. The result is an encoded `PartsByTarget`."""
+    """To a worker: run the saved `chunk` again, with its `splits`. The result is an encoded `PartsByTarget`.
+
+    With `may_raise`, that is empty if the analysis fails.
+    """
 
     job: Job
     chunk: Chunk
     splits: tuple[int, ...]
+    may_raise: bool = False
 
 
 class DigestStoredFiles(Message):

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from livehist.master.derived.copy_states import CopyStates
-from livehist.master.derived.placement import Placement, hash_text
+from livehist.master.derived.placement import MIN_COPY_COUNT, Placement, hash_text
 from livehist.model.files import FileRecord
 
 MAX_VERIFIED_BYTES = 1 << 30  # These two limit what one node hashes in one audit. The next audit continues.
@@ -133,10 +133,19 @@ class Audit:
             if set(replicas := replicas_by_name[file.name]) != set(file.replicas)
         }
 
-    def list_needed_copies(self, moved: ReplicasByName) -> set[tuple[str, str]]:
-        """Return each (root, name). The replicas in a manifest are needed until it is replaced."""
-        recorded = {(root, file.name) for file in self.inventory.manifest_files for root in file.replicas}
-        return recorded | {(root, file.name) for file in self.files for root in moved.get(file.name, file.replicas)}
+    def list_current_copies(self, moved: ReplicasByName) -> set[tuple[str, str]]:
+        """Return each (root, name)."""
+        return {(root, file.name) for file in self.files for root in moved.get(file.name, file.replicas)}
+
+    def list_stranded_files(self, moved: ReplicasByName, excluded_roots: frozenset[str]) -> list[FileRecord]:
+        """Return the records of manifests that name no holder outside `excluded_roots`, although there is one."""
+        return [
+            file
+            for file in self.inventory.manifest_files
+            if file.name in moved
+            and (holders := set(self.list_holders(file.name)) - excluded_roots)
+            and holders.isdisjoint(file.replicas)
+        ]
 
     def _plan_repair(
         self, file: FileRecord, holders: list[str], silent_roots: set[str], is_urgent: bool, now: float
@@ -193,4 +202,9 @@ class Audit:
         ]
         count = len(targets) if len(confirmed) == len(targets) else max(len(targets), len(file.replicas))
         recorded_holders = [root for root in file.replicas if root in holders]
-        return tuple(dict.fromkeys([*confirmed, *recorded_holders, *holders, *file.replicas]))[:count]
+        roots = list(dict.fromkeys([*confirmed, *recorded_holders, *holders, *file.replicas]))
+        if len(confirmed) >= MIN_COPY_COUNT:  # A draining holder does not wait for a third copy that keeps failing.
+            is_copying = not self._states.failed_targets.issuperset(set(targets).difference(confirmed))
+            kept_roots = [*confirmed, *(self._moved.get(name, file.replicas) if is_copying else ())]
+            roots = [root for root in roots if root in kept_roots or root not in self._placement.draining_roots]
+        return tuple(roots[:count])

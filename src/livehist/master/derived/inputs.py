@@ -29,13 +29,6 @@ class InputResolver:
         """Return the catalog entries that unsaved submissions have looked up."""
         return [info for infos in self._open_inputs.values() for info in infos]
 
-    def include_empty_skims(self, request: Submit, user: str) -> Submit:
-        """Without any call of the analysis, the data sets that it writes would keep their earlier rows."""
-        datasets = (self._get_dataset(name, request, user) for name in sorted(request.metadata_by_dataset))
-        if any(info.origin and not info.event_count for info in datasets):
-            return replace(request, options=replace(request.options, empty_files=True))
-        return request
-
     @contextlib.asynccontextmanager
     async def open_inputs(
         self, request: Submit, artifacts: Mapping[str, bytes], user: str

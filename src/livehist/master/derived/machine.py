@@ -22,6 +22,7 @@ from livehist.model.derived import JobTag, PartsByTarget, compute_listing_digest
 from livehist.model.files import FileRecord
 
 RETRY_SECONDS = 5.0
+MAX_RETRY_FACTOR = 60
 SWEEP_INTERVAL_SECONDS = 300.0  # Finds the files of queries that ended before their first commit.
 MAX_CONCURRENT_INVENTORIES = 8  # Those for publications are exempt.
 SCRUB_INTERVAL_SECONDS = 86_400.0  # Every copy is hashed this often.
@@ -60,11 +61,12 @@ class RepairFiles(NamedTuple):
 
 
 class UpdateManifests(NamedTuple):
-    """Replace `manifest_blobs`. Answer with `finish_update`."""
+    """Replace `manifest_blobs`; in running queries only with `restarts_jobs`. Answer with `finish_update`."""
 
     query_id: str
     manifest_blobs: frozenset[str]
     replicas_by_name: ReplicasByName
+    restarts_jobs: bool
 
 
 class StartAttempt(NamedTuple):
@@ -145,6 +147,11 @@ class DerivedMachine:
                     self._incarnations_by_root[root] = nodes[root].incarnation
                     self._suspect_root(root)
             self._use_new_nodes(diversity)
+            for query_id, files in self._files_by_query.items():
+                if files.moved and not files.needed_roots.isdisjoint(
+                    changed_roots
+                ):  # A reader may need the others now.
+                    self._request_audit(query_id, files.next_audit_at)
 
     def set_draining_roots(self, roots: frozenset[str], now: float) -> None:
         diversity, new_roots = self.placement.diversity, roots - self.placement.draining_roots
@@ -239,23 +246,31 @@ class DerivedMachine:
         assert audit is not None
         files.record_repair(audit, outcome, self.placement)
         if publication := self._publications.get(query_id):
-            publication.finish_repair(
-                audit, files.moved, has_failed=bool(outcome.errors) and not outcome.has_progressed
-            )
+            publication.finish_repair(audit, files.moved, outcome)
         if outcome.has_progressed or (publication and outcome.errors and publication.awaits_repair):
             self._request_audit(query_id, now if publication else now + files.audit_interval)
-        elif files.error or publication:
+        elif publication or (files.error and not self.placement.draining_roots.isdisjoint(files.needed_roots)):
             self._request_audit(query_id, now + RETRY_SECONDS)
+        elif files.error:  # A firewall may keep the copies at another site failing for good.
+            self._request_audit(
+                query_id, now + RETRY_SECONDS * min(max(1, files.failed_audit_count - 2), MAX_RETRY_FACTOR)
+            )
         elif not files.references.is_running:
             files.states.intact.clear()
         if any(file.name in files.moved for file in audit.inventory.manifest_files):
-            self._commands.append(UpdateManifests(query_id, files.references.manifest_blobs, files.moved))
+            # A new job repeats the unsaved chunks, so a draining node stays in use until its files have been copied.
+            excluded_roots = frozenset() if outcome.durable_copies else self.placement.draining_roots
+            restarts_jobs = bool(audit.list_stranded_files(files.moved, excluded_roots))
+            self._commands.append(
+                UpdateManifests(query_id, files.references.manifest_blobs, files.moved, restarts_jobs)
+            )
             return
         self._auditing_ids.remove(query_id)
         if files.references == References() and query_id not in self._audit_times:
             del self._files_by_query[query_id]
 
     def finish_update(self, query_id: str, now: float) -> None:
+        self._files_by_query[query_id].outdated_roots.clear()
         self._auditing_ids.remove(query_id)
         self._request_audit(query_id, now + RETRY_SECONDS)
 
@@ -300,6 +315,7 @@ class DerivedMachine:
             for query_id, files in self._files_by_query.items()
             if not files.is_audited
             or root in files.held_names_by_root
+            or root in files.outdated_roots
             or (root in self.placement.nodes and root in files.unsaved_roots)
             or (root in self.placement.nodes and files.digests_by_root.get(root, 0) is None)
         }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections import defaultdict, deque
@@ -18,16 +19,24 @@ from livehist.master.derived.machine import (
     TakeInventory,
     UpdateManifests,
 )
-from livehist.master.derived.placement import MIN_COPY_COUNT
+from livehist.master.derived.placement import MIN_COPY_COUNT, hash_text
 from livehist.master.derived.publication import Publication
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
 from livehist.master.derived.stores import SiteStores
 from livehist.master.history import History
+from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget
-from livehist.model.derived_messages import DeleteStoredFiles, DigestStoredFiles, ListStoredFiles, VerifyStoredFiles
+from livehist.model.derived_messages import (
+    DeleteStoredFiles,
+    DigestStoredFiles,
+    ListStoredFiles,
+    RecomputeChunk,
+    VerifyStoredFiles,
+)
 from livehist.model.files import FileRecord
+from livehist.model.queries import Job
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import TaskSet, get_time, run_all
 
@@ -105,6 +114,20 @@ class DerivedManager:
         """Return saved `files` of the query with their current replicas."""
         return [assign_replicas(file, self._machine.get_moved_files(query_id)) for file in files]
 
+    async def run_empty_chunk(self, job: Job, chunk: Chunk, timeout: float) -> PartsByTarget:
+        """Return the derived files of the call, or none if it raises or no worker has made it within `timeout`."""
+        deadline, attempts = get_time() + timeout, itertools.count(hash_text(job.id) + chunk.index)
+        while get_time() < deadline:
+            self.tick()
+            if roots := sorted(self._machine.placement.count_slots()):
+                with _log_failure(f"call the analysis of job {job.id} for {chunk.dataset!r}"):
+                    request = RecomputeChunk(job, chunk, (), may_raise=True)
+                    return decode(
+                        await self._stores.call_store(roots[next(attempts) % len(roots)], request), PartsByTarget
+                    )
+            await asyncio.sleep(TICK_SECONDS)
+        return {}
+
     @contextlib.contextmanager
     def run_publication(self, publication: Publication) -> Iterator[asyncio.Event]:
         """Advance `publication` inside the context. The event is set once it has ended."""
@@ -147,10 +170,10 @@ class DerivedManager:
             case RepairFiles(query_id):
                 outcome = await self._repair_files(command)
                 self._machine.finish_repair(query_id, outcome, get_time())
-            case UpdateManifests(query_id, blobs, replicas_by_name):
+            case UpdateManifests(query_id, blobs, replicas_by_name, restarts_jobs):
                 for blob in sorted(blobs):
                     with _log_failure(f"update manifest {blob}"):
-                        await self._references.update_manifest(blob, replicas_by_name)
+                        await self._references.update_manifest(blob, replicas_by_name, restarts_jobs)
                 self._machine.finish_update(query_id, get_time())
         self._execute_commands()
 

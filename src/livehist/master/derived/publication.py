@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -11,13 +11,15 @@ from pyroaring import BitMap
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
 from livehist.catalog.part_types import list_outdated_parts
 from livehist.master.derived.audit import Audit, ReplicasByName
-from livehist.model.chunks import ChunkPlan
+from livehist.master.derived.placement import MIN_COPY_COUNT
+from livehist.master.derived.query_files import RepairOutcome
+from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.derived import DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
 from livehist.model.derived_messages import CombineParts, RecomputeChunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import Job
 from livehist.model.view import list_missing_ranges
-from livehist.outputs.partial import Partial
+from livehist.outputs.encoding.partial_codec import Splits
 
 MAX_RUNNING_ATTEMPTS = 128
 MAX_ATTEMPTS_PER_TASK = 3
@@ -61,17 +63,28 @@ class Publication:
     """It ends with `files_by_name`, each of which has a verified copy, or with `failed_chunks_by_reason`.
 
     `published_names` are the data sets that an earlier attempt has stored. `moved` is the last audit's result.
+    `parts` also has the files of `empty_chunks`, which are not in `plan`.
     """
 
-    def __init__(self, job: Job, plan: ChunkPlan, total: Partial, published_names: Container[str], now: float) -> None:
+    def __init__(
+        self,
+        job: Job,
+        plan: ChunkPlan,
+        parts: PartsByTarget,
+        splits: Splits,
+        published_names: Container[str],
+        now: float,
+        empty_chunks: Sequence[Chunk] = (),
+    ) -> None:
         self.job = job
         self.unaudited_files: list[FileRecord] | None = None  # Set while no task is left.
         self.files_by_name: dict[str, list[FileRecord]] | None = None
         self.failed_chunks_by_reason: dict[str, BitMap] = {}
         self.started_tasks: list[Task] = []
         self.moved: ReplicasByName = {}
-        self._plan, self._parts, self._splits = plan, total.derived, total.splits
+        self._plan, self._parts, self._splits = plan, parts, splits
         self._published_names = published_names
+        self._empty_chunks = empty_chunks
         self._queued_tasks = deque[Task]()
         self._groups_by_name: dict[str, list[PartGroup]] = {}
         self._combined_files: dict[PartGroup, FileRecord | None] = {}
@@ -81,6 +94,7 @@ class Publication:
         self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
         self._combinations_planned_at = now
         self._failed_repair_count = 0
+        self._has_failed_copy = False  # After that, no third copy is awaited. Later audits add it.
         self._has_repaired_files = False  # Since the combinations were planned.
 
     @property
@@ -94,7 +108,8 @@ class Publication:
 
     def describe_failure(self) -> str:
         """The ranges are not `missing`: they stay in the coverage, since the other outputs include them."""
-        ranges = list_missing_ranges(self._plan, self.failed_chunks_by_reason)
+        failures = {reason: chunks & self._plan.all_chunks for reason, chunks in self.failed_chunks_by_reason.items()}
+        ranges = list_missing_ranges(self._plan, failures)
         lines = [f"{item.file} [{item.start}, {item.stop}): {item.reason}" for item in ranges[:MAX_LISTED_RANGE_COUNT]]
         return "\n".join([f"no data set was published, because of {len(ranges)} ranges; resume() tries again", *lines])
 
@@ -150,18 +165,23 @@ class Publication:
         absent_files = [file for file in unverified_files if has_repair_failed or not audit.list_holders(file.name)]
         if lost_names := self._find_lost_files(absent_files, audit, get_change_time, now):
             self._plan_recomputations(lost_names, now)
-        elif unverified_files or ((audit.copies or audit.unverified_files) and not has_repair_failed):
+        elif unverified_files or (self._needs_repair(audit) and not has_repair_failed):
             return
         elif self._promotion_errors and self._have_inputs_changed(get_change_time):
             self._restart_combinations(now)
         else:
             self._set_outcome()
 
-    def finish_repair(self, audit: Audit, moved: ReplicasByName, has_failed: bool) -> None:
+    def finish_repair(self, audit: Audit, moved: ReplicasByName, outcome: RepairOutcome) -> None:
         self.moved = moved
-        self._has_repaired_files |= bool(audit.copies) and not has_failed
+        self._has_repaired_files |= bool(outcome.durable_copies)
         if self.unaudited_files is not None and audit.new_files is self.unaudited_files:
-            self._failed_repair_count += has_failed
+            self._failed_repair_count += bool(outcome.errors) and not outcome.has_progressed
+            self._has_failed_copy |= bool(outcome.failed_copies)
+
+    def _needs_repair(self, audit: Audit) -> bool:
+        copies = (copy for copy in audit.copies if len(audit.list_holders(copy.file.name)) < MIN_COPY_COUNT)
+        return bool(audit.unverified_files) or any(copies if self._has_failed_copy else audit.copies)
 
     def _skip_equal_promotions(self, group: PartGroup) -> None:
         """The part of `group` has needed no promotion, so no other single part with its types does."""
@@ -253,7 +273,7 @@ class Publication:
             if file is not None and file.name in lost_names:
                 del self._combined_files[group]
         ranks = {part.rank for parts in self._parts.values() for part in parts if part.file.name in lost_names}
-        for chunk in self._plan.chunks:
+        for chunk in (*self._plan.chunks, *self._empty_chunks):
             if chunk.rank in ranks:
                 request = RecomputeChunk(self.job, chunk, tuple(self._splits.get(chunk.index, ())))
                 self._queued_tasks.append(Task(request, _count_bytes_by_root([chunk.file])))

@@ -10,14 +10,23 @@ from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog, CatalogEntry
 from livehist.catalog.derived import check_trees, group_targets
+from livehist.catalog.empty_inputs import (
+    add_new_datasets,
+    build_empty_chunks,
+    describe_stale_dataset,
+    list_empty_inputs,
+)
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.manager import DerivedManager
 from livehist.master.derived.origins import OriginTracer
-from livehist.master.derived.publication import Publication
+from livehist.master.derived.publication import MIN_UNAVAILABLE_TIMEOUT, Publication
 from livehist.master.queries.stored_query import StoredQuery
+from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.codec import encode
-from livehist.model.derived import Target
+from livehist.model.derived import PartsByTarget, Target
+from livehist.model.files import DatasetInfo, Origin
+from livehist.model.queries import Job
 from livehist.tasks import cancel_tasks, get_time, map_bounded
 
 MAX_DATASETS_PER_QUERY = 2000
@@ -85,9 +94,12 @@ class Publisher:
     async def check_targets(self, query: StoredQuery) -> None:
         """Call this after each commit. Raises `OutputError` if `query` writes data sets that it may not create."""
         assert query.total is not None
-        if not (targets_by_name := group_targets(query.total.derived, query.user)):
+        await self._check_parts(query, query.total.derived)
+
+    async def _check_parts(self, query: StoredQuery, parts: PartsByTarget) -> None:
+        if not (targets_by_name := group_targets(parts, query.user)):
             return
-        check_trees(query.total.derived)
+        check_trees(parts)
         self._manager.tick()  # The query may end before the next periodic one.
         if (count := len(targets_by_name)) > MAX_DATASETS_PER_QUERY:
             raise OutputError(f"the query writes {count} data sets; the limit is {MAX_DATASETS_PER_QUERY}")
@@ -102,12 +114,18 @@ class Publisher:
         """
         async with query.lock:
             total = await query.load_total()
-        if not total.derived:
+        empty_chunks, parts = await self._build_empty_chunks(query, job.plan, total.derived), total.derived
+        if empty_chunks:
+            call = self._run_empty_chunks(query, job.spec, empty_chunks, parts)
+            if (all_parts := await _run_with_views(call, query, is_interrupted)) is None:
+                return False
+            parts = all_parts
+        if not parts:
             return True
-        await self.check_targets(query)
-        targets_by_name = group_targets(total.derived, query.user)
+        await self._check_parts(query, parts)
+        targets_by_name = group_targets(parts, query.user)
         published = {info.name for info, origin in self._catalog.list_derived_datasets() if origin.query_id == query.id}
-        publication = Publication(job.spec, job.plan, total, published, get_time())
+        publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
             preparation = self._prepare_entries(query, publication, targets_by_name, resources)
             if (entries := await _run_with_views(preparation, query, is_interrupted)) is None:
@@ -120,6 +138,37 @@ class Publisher:
                     await self._catalog.commit_derived_entries(entries)
                 query.record_event("data sets published")
         return True
+
+    async def _build_empty_chunks(self, query: StoredQuery, plan: ChunkPlan, parts: PartsByTarget) -> list[Chunk]:
+        """A user without derived data needs no call, unless the query writes or reads some."""
+        names = set(list_empty_inputs(plan, parts))
+        inputs = [info for info in query.definition.datasets if info.name in names]
+        if not inputs or not (parts or query.holds_derived_files or self._list_own_datasets(query.user)):
+            return []
+        manifests = {info.name: await self._catalog.get_manifest(info.manifest_blob) for info in inputs}
+        return build_empty_chunks(plan, {name: item.files[0] for name, item in manifests.items() if item.files})
+
+    async def _run_empty_chunks(
+        self, query: StoredQuery, job: Job, chunks: list[Chunk], parts: PartsByTarget
+    ) -> PartsByTarget:
+        """Return `parts` with the data sets of `chunks`. Raise `OutputError` if an earlier run has written more."""
+        timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
+        results = await map_bounded(
+            lambda chunk: self._manager.run_empty_chunk(job, chunk, timeout), chunks, MAX_CONCURRENT_DATASETS
+        )
+        for new_parts in results:
+            parts = add_new_datasets(parts, new_parts, query.user)
+        silent_inputs = {chunk.dataset for chunk, new_parts in zip(chunks, results, strict=True) if not new_parts}
+        datasets, names = self._list_own_datasets(query.user), group_targets(parts, query.user)
+        earlier_ids = {origin.query_id for info, origin in datasets if info.name in names}
+        for info, origin in datasets:
+            is_rerun = origin.query_id in earlier_ids or origin.code_digest == job.code.function_digest
+            if is_rerun and info.event_count and info.name not in names and silent_inputs.issuperset(origin.sources):
+                raise OutputError(describe_stale_dataset(info.name, min(origin.sources)))
+        return parts
+
+    def _list_own_datasets(self, user: str) -> list[tuple[DatasetInfo, Origin]]:
+        return [(info, origin) for info, origin in self._catalog.list_derived_datasets() if info.owner == user]
 
     async def _prepare_entries(
         self,

@@ -37,6 +37,7 @@ class QueryFiles:
     digests_by_root: dict[str, int | None] = field(default_factory=dict)  # Of each root that may hold some.
     needed_roots: set[str] = field(default_factory=set)
     held_names_by_root: dict[str, str] = field(default_factory=dict)  # One needed file that each root may hold.
+    outdated_roots: set[str] = field(default_factory=set)  # Those of the manifests that are being replaced.
     unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
     has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
@@ -62,7 +63,7 @@ class QueryFiles:
         """`error` is empty afterwards unless the audit must be repeated."""
         self.audit, self.new_files, self.is_audited = None, None, True
         self._record_outcome(audit, outcome, placement)
-        self._record_replicas(audit)
+        self._record_replicas(audit, placement)
         self.error = next(iter(outcome.errors + self._list_obstacles(audit, placement)), "")
         self.failed_audit_count = self.failed_audit_count + 1 if self.error and not outcome.has_progressed else 0
 
@@ -87,10 +88,13 @@ class QueryFiles:
             if placement.get_change_time(root) > self.audit_started_at:
                 states.suspect_root(root)
 
-    def _record_replicas(self, audit: Audit) -> None:
+    def _record_replicas(self, audit: Audit, placement: Placement) -> None:
         self.moved = audit.find_moved_files()
-        copies = audit.list_needed_copies(self.moved)
-        self.needed_roots = {root for root, _ in copies}
+        copies, manifest_files = audit.list_current_copies(self.moved), audit.inventory.manifest_files
+        self.outdated_roots = {root for file in manifest_files if file.name in self.moved for root in file.replicas}
+        self.needed_roots = self.outdated_roots.union(root for root, _ in copies)
+        for file in audit.list_stranded_files(self.moved, placement.draining_roots):
+            copies.update((root, file.name) for root in file.replicas)
         self.held_names_by_root = {root: name for root, name in copies if name in audit.names_by_root.get(root, {name})}
         self.unsaved_roots = self._find_unsaved_roots(audit)
         self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)

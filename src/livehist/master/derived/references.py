@@ -12,6 +12,7 @@ from livehist.master.queries.table import QueryTable
 from livehist.model.codec import encode
 from livehist.model.derived import list_part_files, parse_query_id
 from livehist.model.files import FileRecord, Manifest
+from livehist.model.queries import Status
 from livehist.tasks import run_gil_bound
 
 
@@ -67,8 +68,8 @@ class ReferenceIndex:
             files += list_with_friends((await self._catalog.get_manifest(blob)).files)
         return [file for file in files if parse_query_id(file.name) == query_id]
 
-    async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName) -> None:
-        """A running query continues in a new job, since its plan names the replicas."""
+    async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName, restarts_jobs: bool) -> None:
+        """A running query gets it only with `restarts_jobs`, since its plan names the replicas."""
         files = (await self._catalog.get_manifest(blob)).files
         new_files = await run_gil_bound(lambda: [assign_replicas(file, replicas_by_name) for file in files])
         if new_files == files:
@@ -78,7 +79,7 @@ class ReferenceIndex:
                 with self._catalog.url_indexes.open_cache() as url_cache:
                     await self._catalog.update_dataset(entry, new_files, url_cache, entry.index_version)
         for query in self._list_resumable_queries():
-            if blob in query.list_blobs():
+            if (restarts_jobs or query.status is not Status.RUNNING) and blob in query.list_blobs():
                 await query.replace_manifest(blob, await run_gil_bound(encode, Manifest(new_files)))
 
     def _list_resumable_queries(self) -> list[StoredQuery]:

@@ -128,7 +128,9 @@ class QueryTable:
 
     def _measure_storage(self, user: str) -> StorageUsage:
         owned = self._queries_by_user[user]
-        usage = StorageUsage(len(owned.queries), owned.stored_byte_count + self._count_dataset_bytes(user))
+        usage = StorageUsage(
+            len(owned.queries), owned.stored_byte_count + owned.borrowed_byte_count + self._count_dataset_bytes(user)
+        )
         return functools.reduce(StorageUsage.add, self.archive.list_usages(user), usage)
 
     def list_users(self) -> set[str]:
@@ -143,7 +145,7 @@ class QueryTable:
 
     def check_disk_share(self, user: str, added_bytes: int) -> None:
         """Raise `DiskFullError` unless `user` may store `added_bytes` more on the masters."""
-        used_bytes = self._queries_by_user[user].blob_byte_count
+        used_bytes = self._queries_by_user[user].blob_byte_count + self._queries_by_user[user].borrowed_byte_count
         used_bytes += sum(usage.byte_count for usage in self.archive.list_usages(user))
         used_bytes += self._catalog.count_blob_bytes(user)
         available_bytes = self._blobs.available_bytes
@@ -223,7 +225,6 @@ class QueryTable:
         for digest, artifact in artifacts.items():
             if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
-        request = self.inputs.include_empty_skims(request, user)
         async with self.inputs.open_inputs(request, artifacts, user) as datasets:
             query = await self._build_query(request, datasets, user)
             self._check_limits(query.id, user)
@@ -361,8 +362,8 @@ class QueryTable:
         return filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries))
 
     async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
-        now, options = time.time(), request.options
-        plan = await self.load_plan(PlanKey.from_query(datasets, options))
+        now = time.time()
+        plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         datasets = [replace(item, metadata={}) for item in datasets]
         definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
@@ -376,7 +377,7 @@ class QueryTable:
             user,
             request.name,
             [],
-            options,
+            request.options,
             now,
             now,
             plan.total_event_count,

@@ -1,19 +1,28 @@
 """Running totals over one user's unarchived queries, so that a quota check does not visit each of them."""
 
+from collections import Counter
+
 from livehist.master.queries.stored_query import StoredQuery
+from livehist.storage.blobs.names import sum_blob_bytes
 
 
 class UserQueries:
-    """The byte counts are the sums of the `StoredQuery` properties with the same names."""
+    """The byte counts are the sums of the `StoredQuery` properties with the same names.
+
+    `borrowed_byte_count` is the size of their code that none of them has stored, such as that of a deleted query.
+    """
 
     def __init__(self) -> None:
         self.queries: dict[StoredQuery, tuple[int, int]] = {}  # With the two byte counts of each.
         self.derived_file_holders: dict[StoredQuery, None] = {}
-        self.blob_byte_count = self.stored_byte_count = 0
+        self.blob_byte_count = self.stored_byte_count = self.borrowed_byte_count = 0
+        self._query_counts_by_code_blob = Counter[str]()
 
     def update_query(self, query: StoredQuery) -> None:
         """Add `query`, or count its current state instead of the previous one."""
-        self.remove_query(query)
+        if query not in self.queries:
+            self._count_code(query, 1)
+        self._remove_state(query)
         self.queries[query] = query.blob_byte_count, query.stored_byte_count
         self.blob_byte_count += query.blob_byte_count
         self.stored_byte_count += query.stored_byte_count
@@ -21,6 +30,21 @@ class UserQueries:
             self.derived_file_holders[query] = None
 
     def remove_query(self, query: StoredQuery) -> None:
+        if query in self.queries:
+            self._count_code(query, -1)
+        self._remove_state(query)
+
+    def _count_code(self, query: StoredQuery, change: int) -> None:
+        blobs, counts = set(query.definition.blobs_by_digest.values()), self._query_counts_by_code_blob
+        exclusive_blobs = [blob for blob in blobs if counts[blob] == (change < 0)]
+        own_blobs = [blob for blob in blobs if blob.startswith(query.id)]
+        self.borrowed_byte_count += change * (sum_blob_bytes(exclusive_blobs) - sum_blob_bytes(own_blobs))
+        for blob in blobs:
+            counts[blob] += change
+            if not counts[blob]:
+                del counts[blob]
+
+    def _remove_state(self, query: StoredQuery) -> None:
         blob_byte_count, stored_byte_count = self.queries.pop(query, (0, 0))
         self.blob_byte_count -= blob_byte_count
         self.stored_byte_count -= stored_byte_count

@@ -60,5 +60,7 @@ async def _recompute_chunk(pool: ExecutorPool, directory: RootDirectory, request
             result = await pool.execute_run(job, [chunk.restrict_replicas((replica,))], servers, next(_run_ids))
             if result.partial is not None:
                 return result.partial.derived
+            if request.may_raise and any(failure.kind is not FailureKind.READ for failure in result.failures):
+                return {}
             reason = _describe_failure(result)
     raise UnavailableError(f"cannot process {chunk.file.name}: {reason}")

@@ -6,7 +6,7 @@ import math
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, UnavailableError
-from livehist.file_service.store_calls import call_store
+from livehist.file_service.store_calls import SILENCE_TIMEOUT, call_store
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile
 from livehist.model.files import FileRecord
@@ -15,6 +15,7 @@ from livehist.transport.interface import Network
 from livehist.worker.root_directory import RootDirectory
 
 MAX_ATTEMPT_COUNT = 4
+MAX_REMOTE_DELAY_SECONDS = 300.0
 AVOIDANCE_SECONDS = 30.0  # After a failure, a node is the last choice for this long, or none if it is remote.
 
 
@@ -27,6 +28,7 @@ class Replicator:
         self._directory = directory
         self._failed_at_by_root: dict[str, float] = {}
         self._remote_servers: dict[str, list[str]] = {}  # As the leader has last named them.
+        self._remote_retry_at, self._remote_delay = -math.inf, AVOIDANCE_SECONDS
 
     async def replicate_file(self, file: FileRecord, user: str) -> FileRecord:
         """Return `file` with its further replicas, once they are durable. The leader adds one that has failed."""
@@ -49,17 +51,29 @@ class Replicator:
             return None
 
         async def copy_to_other_site() -> str | None:
-            excluded_roots = {root for root, _ in candidates}
-            for _ in range(MAX_ATTEMPT_COUNT):
-                if (candidate := await self._find_remote_candidate(file.replicas[0], excluded_roots)) is None:
+            local_roots, tried_roots, started_at = {root for root, _ in candidates}, set[str](), get_time()
+            while get_time() >= self._remote_retry_at:
+                if (
+                    candidate := await self._find_remote_candidate(file.replicas[0], local_roots | tried_roots)
+                ) is None:
                     break
-                if await copy_file(*candidate):
+                if tried_roots.intersection(self._remote_servers) and get_time() >= started_at + SILENCE_TIMEOUT:
+                    self._postpone_remote_copies()
+                elif await copy_file(*candidate):
+                    self._remote_delay = AVOIDANCE_SECONDS
                     return candidate[0]
+                tried_roots.add(candidate[0])
             return None
 
         if not (roots := tuple(filter(None, await run_all([copy_within_site(), copy_to_other_site()])))):
             raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
         return replace(file, replicas=file.replicas + roots)
+
+    def _postpone_remote_copies(self) -> None:
+        """A node that the leader reaches has not answered in time. Behind a firewall, none ever will."""
+        if get_time() >= self._remote_retry_at:
+            self._remote_retry_at = get_time() + self._remote_delay
+            self._remote_delay = min(2 * self._remote_delay, MAX_REMOTE_DELAY_SECONDS)
 
     def _has_failed(self, root: str) -> bool:
         return get_time() < self._failed_at_by_root.get(root, -math.inf) + AVOIDANCE_SECONDS
