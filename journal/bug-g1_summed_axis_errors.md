@@ -11,6 +11,7 @@
   master was rejected: the estimate is clipped per bin and needs the plan, which the master does not keep for ended
   queries. The result equals a sum of `scaled_outputs`, so it omits correlations between bins, which would need a
   covariance matrix per chunk.
+- **Also found:** A selected histogram of a list was not scaled unless the list's first item was selected too.
 - **Cost:** A selection that sums an axis of a histogram with moments (up to 20,000 bins per chunk) also transfers the
   unsummed bins, twice.
 - **Test:** `tests/cluster/web/test_plot_values.py`; `tests/unit/outputs/test_chunk_moments.py` compares random

@@ -103,8 +103,8 @@ class OutputScaler:
             for key, item in value.items():
                 scaled[key] = scale_item(key, item)
             return scaled
-        if isinstance(value, list | tuple) and value and isinstance(value[0], bh.Histogram):
-            return [scale_item(index, item) for index, item in enumerate(value)]
+        if is_histogram_list(value):
+            return [None if item is None else scale_item(index, item) for index, item in enumerate(value)]
         sample = self._samples.get(find_dataset_key(path, self._samples) or "")
         if _is_count_histogram(value):
             if bin_sample := sample or self._combine_samples(value):
@@ -147,6 +147,12 @@ def _align_moments(moments: Any, histogram: Any) -> Any:
     except ValueError:
         return None
     return aligned if aligned.shape == histogram.shape else None
+
+
+def is_histogram_list(value: Any) -> bool:
+    """An item is None if a selection omits it, or if no chunk has filled it."""
+    items = value if isinstance(value, list | tuple) else ()
+    return isinstance(next((item for item in items if item is not None), None), bh.Histogram)
 
 
 def _is_count_histogram(value: Any) -> bool:

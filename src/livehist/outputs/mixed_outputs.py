@@ -7,7 +7,7 @@ from typing import Any
 import boost_histogram as bh
 import numpy as np
 
-from livehist.model.scaling import Path, is_additive, list_key_parts
+from livehist.model.scaling import Path, is_additive, is_histogram_list, list_key_parts
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
 
 MAX_INSPECTED_ITEM_COUNT = 10_000  # Of one dict.
@@ -32,9 +32,8 @@ def iter_mixed_paths(value: Any, dataset: str, other_datasets: Set[str], path: P
     """Yield the paths at which `value`, from a chunk of `dataset`, has contents under one of `other_datasets`."""
     if not other_datasets or dataset in (keys := list_key_parts(path)):
         return
-    is_histogram_list = isinstance(value, list | tuple) and value and isinstance(value[0], bh.Histogram)
-    if is_histogram_list or isinstance(value, dict):
-        items = enumerate(value) if is_histogram_list else value.items()
+    if is_histogram_list(value) or isinstance(value, dict):
+        items = value.items() if isinstance(value, dict) else enumerate(value)
         for key, item in itertools.islice(items, MAX_INSPECTED_ITEM_COUNT):
             yield from iter_mixed_paths(item, dataset, other_datasets, (*path, key))
     elif isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view:

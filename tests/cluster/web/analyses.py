@@ -73,12 +73,12 @@ def fill_regions(events):
 
 
 def fill_chunk_dependent_weights(events):
-    met, jet_counts, weight = np.full(len(events), 50), events.nJet.to_numpy(), float(events.MET_pt[0])
+    met, jet_counts, weight = np.full(len(events), 50), events.nJet.to_numpy(), float(events.MET_phi[0])
     channels = hist.Hist.new.Reg(5, 0, 100, name="met").StrCat(["jets", "none"], name="channel").Weight()
     jets = hist.Hist.new.Reg(5, 0, 100, name="met").Int(0, 1, growth=True, name="jets").Weight()
     return {
         "channels": channels.fill(met, np.where(jet_counts, "jets", "none"), weight=weight),
-        "jets": jets.fill(met, jet_counts, weight=weight),
+        "jets": jets.fill(met, 2, weight=weight).fill(0, -int(events.MET_pt[0])),  # Its range varies.
     }
 
 
@@ -125,7 +125,7 @@ def fill_extreme_values(events):
         "infinity": fill_processes({"broken": np.inf, "healthy": 5}),
         "overflow": overflow,
         "infinite map": hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).Double().fill(0.5, 0.5, weight=-np.inf),
-        "weighted cuts": {"all": 0.5100000000000001, "same": 0.5100000000000001, "half": 0.25500000000000006},
+        "weighted cuts": {"all": 10.05, "same": 10.05, "half": 10.05 / 2},
         "nan cuts": {"all": 10.0, "broken": np.nan},
         "unbounded": hist.Hist.new.Var([0, 100, np.inf]).Weight().fill([50, 200]),
         "from zero": hist.Hist.new.Reg(10, 0, 100, label=CJK_LABEL).Weight().fill([5, 50]),

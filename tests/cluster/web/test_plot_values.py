@@ -53,7 +53,9 @@ def extreme_page(server, page, extreme_query):
 
 @pytest.mark.parametrize(("title", "axis_name", "option"), [("channels", "channel", "sum"), ("jets", "jets", "= 2")])
 def test_slice_has_the_error_of_the_scaled_outputs(client, server, page, title, axis_name, option):
-    view = open_result(server, page, client.submit(analyses.fill_chunk_dependent_weights, "dy", sample=0.25))
+    view = open_result(
+        server, page, client.submit(analyses.fill_chunk_dependent_weights, "dy", sample=0.25, chunk_size=8)
+    )
     index = (2, sum if option == "sum" else 2j)
     expected = view.scaled_outputs[title][index]
     assert expected.variance > 1.1 * 16 * view.outputs[title][index].variance
@@ -93,7 +95,8 @@ def test_infinite_bins_and_nan_flow_are_shown(extreme_page):
 @pytest.mark.parametrize("title", ["processes", "process axis"])
 def test_data_driven_background_is_stacked(server, page, layout_query, title):
     open_result(server, page, layout_query)
-    check_unit_ratio(show_card(page, title))
+    check_unit_ratio(card := show_card(page, title))
+    check_central_bin(card, "data_driven_qcd 12 ±")
 
 
 def test_total_is_not_stacked_on_its_parts(server, page, layout_query):

@@ -45,6 +45,8 @@ def test_selection_has_the_estimates_of_the_whole_histogram(seed):
     event_count = plan.count_events(partial.coverage)
     info = QueryInfo("", "", "", [], QueryOptions(), 0, 0, plan.total_event_count, Status.STOPPED, 1, event_count)
     whole = partial.build_view(info, plan, {}).scaled_outputs["h", 1][1]
+    unscaled = partial.outputs.to_user()["h", 1][1]
+    assert whole.sum().variance > 1.2 * (plan.total_event_count / event_count) ** 2 * unscaled.variances().sum()
     for _ in range(20):
         items = [
             "keep",

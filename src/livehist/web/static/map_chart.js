@@ -25,10 +25,10 @@ const PALETTE = Array.from({ length: 256 }, (_, level) => {
 });
 const NON_FINITE_COLOR = new Uint32Array(Uint8Array.of(228, 37, 54, 255).buffer)[0];
 
-/** Return the indexes of the bins at the pixel around `center`: the one at its centre, and those centred within it. */
+/** Return the indexes of the bin at `center` and of those centred within half a point, so that none is narrower than 1. */
 function listPixelBins(edges, scale, center) {
   const indexes = [];
-  const ends = [-0.5, 0.5].map((offset) => scale.toValue(center + offset / PIXELS_PER_POINT));
+  const ends = [-0.5, 0.5].map((offset) => scale.toValue(center + offset));
   const [lower, upper, centralIndex] = [Math.min(...ends), Math.max(...ends), findBin(edges, scale.toValue(center))];
   for (let index = Math.max(0, findBin(edges, lower)); index < edges.length - 1 && edges[index] < upper; index++) {
     const binCenter = (edges[index] + edges[index + 1]) / 2;
