@@ -84,7 +84,11 @@ class Script:
         return self.world.hosts["client"].process.create_task(self.client._control_query([(0, action)]))
 
 
-def run_script(monkeypatch, function, master_count=1, replicas=(("s0-root", "s1-root"),), **query_fields):
+def run_script(*arguments, **options):
+    assert (error := compute_outcome(*arguments, **options).error) is None, error
+
+
+def compute_outcome(monkeypatch, function, master_count=1, replicas=(("s0-root", "s1-root"),), **query_fields):
     async def run_queries(simulation):
         script = Script(simulation)
         task = script.world.hosts["client"].process.create_task(script.client.run())
@@ -96,4 +100,4 @@ def run_script(monkeypatch, function, master_count=1, replicas=(("s0-root", "s1-
     scenario = build_scenario(0, master_count, replicas, query_fields)
     monkeypatch.setattr("tests.simulation.runner.Scenario", lambda _: scenario)
     monkeypatch.setattr(Simulation, "_run_queries", run_queries)
-    assert (error := run_seed(0).error) is None, error
+    return run_seed(0)

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import itertools
 import math
+from collections import defaultdict
 
 import pytest
 
+from livehist.control.ledger import Ledger
 from livehist.errors import ReadError
 from livehist.master.leader import Leader
 from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
@@ -133,7 +135,16 @@ def test_views_are_at_most_five_seconds_apart_however_many_jobs_there_are(monkey
     run_script(monkeypatch, measure_gaps)
 
 
-def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch):
+@pytest.mark.parametrize("has_early_batch", [False, True])
+def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch, has_early_batch):
+    """A batch that arrives before its site's first report leaves that report's claims undecided."""
+
+    def defer_first_claims(ledger, holder):
+        if not has_early_batch or asyncio.get_running_loop().name != "m0" or next(report_counts[id(holder)]) > 3:
+            update_claims(ledger, holder)
+
+    update_claims, report_counts = Ledger._update_claims, defaultdict(itertools.count)
+
     async def stop_during_restart(script):
         await script.wait_for_coverage()
         await asyncio.sleep(1.5)
@@ -143,6 +154,7 @@ def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch):
         master.process.kill()
         for site in ("s0", "s1"):
             script.world.set_condition(("partition", script.world.hosts[site], master), 2.0)
+        monkeypatch.setattr(Ledger, "_update_claims", defer_first_claims)
         script.cluster.start_host(master)
         script.start_request("stop")
         assert await script.wait_for_status(timeout=15) is Status.STOPPED

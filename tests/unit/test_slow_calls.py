@@ -3,12 +3,16 @@
 import asyncio
 from types import SimpleNamespace
 
+import pytest
+
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, MAX_QUICK_DELIVERY_BYTES, ArtifactCache, answer_delivery
+from livehist.deploy import garbage_collection
+from livehist.deploy.garbage_collection import MAX_DEFERRAL_SECONDS
 from livehist.errors import UnavailableError
 from livehist.model.codec import encode
 from livehist.model.message import Done
 from livehist.model.node_messages import Receipt
-from livehist.tasks import TaskSet, get_time
+from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
 from tests.unit.storage_fakes import run_with_virtual_clock
 
@@ -25,6 +29,17 @@ async def test_delivery_is_answered_with_trailers_while_it_is_decoded():
     reply = await answer_delivery(TaskSet(), MAX_QUICK_DELIVERY_BYTES + 1, decode_slowly())
     assert get_time() == started_at
     assert await reply.message == Receipt("leader", is_accepted=True)
+
+
+@pytest.mark.parametrize(("block_count", "expected_seconds"), [(0, 1), (10**8, MAX_DEFERRAL_SECONDS)])
+@run_with_virtual_clock
+async def test_full_garbage_collection_is_deferred_while_the_heap_is_large(monkeypatch, block_count, expected_seconds):
+    started_at, collection = get_time(), asyncio.Event()
+    collector = SimpleNamespace(get_count=lambda: (0, 0, 10**6), collect=collection.set)
+    monkeypatch.setattr(garbage_collection, "gc", collector)
+    monkeypatch.setattr(garbage_collection, "sys", SimpleNamespace(getallocatedblocks=lambda: block_count))
+    await run_with_background(collection.wait(), garbage_collection.collect_periodically())
+    assert get_time() - started_at == pytest.approx(expected_seconds, abs=1)
 
 
 @run_with_virtual_clock

@@ -103,6 +103,11 @@ class Ledger:
         self.notify_holders(coverage & self.duplicated)
         return True
 
+    def compute_undelivered(self) -> BitMap:
+        """Return the finished chunks whose outputs have not arrived, including those whose claim is undecided."""
+        finished = self.claimed.union(self.claimed, *(holder.reported.finished for holder in self.holders.values()))
+        return (finished & self.owned) - self.received
+
     def compute_revoked(self, holder: Holder) -> BitMap:
         """Return the chunks of `holder` that can no longer be accepted from it."""
         unclaimed = holder.held - holder.claimed

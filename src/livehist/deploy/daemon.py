@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import faulthandler
-import gc
 import logging
 import signal
 import sys
@@ -17,6 +16,7 @@ from livehist.deploy.allocator import configure_allocator, trim_heap_periodicall
 from livehist.deploy.assembly import assemble_node
 from livehist.deploy.config import MasterConfig, NodeConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
+from livehist.deploy.garbage_collection import collect_periodically, configure_collector
 from livehist.errors import LivehistError
 from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
@@ -30,8 +30,6 @@ logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT_SECONDS = 15
 _THREAD_COUNT = 64  # For blocking calls. Computations use the pools of `livehist.tasks`.
-# Small young generations keep each pause to a few milliseconds. Full collections, which take far longer, are rare.
-_GC_THRESHOLDS = (2000, 3, 333)
 # The event loop waits this long for the GIL after each system call while another thread runs Python code.
 _GIL_SWITCH_INTERVAL_SECONDS = 0.002
 
@@ -72,13 +70,12 @@ async def _serve_node(config: NodeConfig) -> None:
     network = TcpNetwork(load_credentials(config), config.routes)
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
-        gc.freeze()
-        gc.set_threshold(*_GC_THRESHOLDS)
+        configure_collector()
         resources.push_async_callback(network.close)
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
         services = [service() for service in assembly.services]
-        await run_all([*services, trim_heap_periodically(), _monitor_node_certificates(config)])
+        await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])
 
 
 async def _monitor_node_certificates(config: NodeConfig) -> None:

@@ -209,12 +209,12 @@ class Committer:
         self.job.is_ending = True
         await self._wait_while_stopping(lambda: self.job.has_plan and self._machine.has_all_reports, MAX_ATTACH_SECONDS)
         if self.job.has_plan:
-            finished = ledger.claimed.copy()
+            finished = ledger.compute_undelivered()
             schedule.start_epoch(get_time())
             timeout = MAX_STOP_SECONDS
             if (byte_count := self.job.estimator.partial_bytes) >= SMALL_PARTIAL_BYTES:
                 timeout = STOP_TRANSFER_COUNT * compute_transfer_timeout(byte_count)
-            await self._wait_while_stopping(lambda: not finished.intersect(ledger.claimed), timeout)
+            await self._wait_while_stopping(lambda: not finished.intersect(ledger.compute_undelivered()), timeout)
 
     async def _wait_while_stopping(self, is_ready: Callable[[], bool], timeout: float) -> None:
         deadline = get_time() + timeout
