@@ -148,6 +148,12 @@ def test_invalid_topology_is_refused(tmp_path, topology, expected_text):
         initialize_cluster(topology, tmp_path)
 
 
+def test_sites_on_one_host_may_share_a_root(tmp_path):
+    site = SiteSpec(submaster="head", workers=["head"], shared_roots=[StorageRoot("store", "/store")])
+    configs = initialize_cluster(Topology(sites={"a": site, "b": site}), tmp_path)
+    assert {config.site for config in configs} == {"a", "b"}
+
+
 def test_documented_topology_is_valid(tmp_path):
     manual = (Path(__file__).parents[2] / "docs" / "operator" / "deployment.md").read_text()
     (tmp_path / "topology.toml").write_text(re.search(r"```toml\n(.*?)```", manual, re.DOTALL)[1])

@@ -61,6 +61,9 @@ class SiteSpec(ConfigTable, kw_only=True):
     def list_workers(self) -> list[WorkerSpec]:
         return [WorkerSpec(host=worker) if isinstance(worker, str) else worker for worker in self.workers]
 
+    def list_hosts(self) -> set[str]:
+        return {self.submaster, *(worker.host for worker in self.list_workers())}
+
 
 class Topology(ConfigTable, kw_only=True):
     """docs/operator/deployment.md describes every key."""
@@ -256,11 +259,9 @@ class TopologyPlanner:
         for root in site.shared_roots:
             for other_name, other in self._topology.sites.items():
                 locations = {item.location for item in other.shared_roots if item.name == root.name}
-                if (
-                    other_name != site_name
-                    and locations
-                    and not (locations == {root.location} and is_url(root.location))
-                ):
+                # Every node of a site reads the same storage, so one common host shows that a path means the same.
+                is_same_storage = is_url(root.location) or not site.list_hosts().isdisjoint(other.list_hosts())
+                if other_name != site_name and locations and not (locations == {root.location} and is_same_storage):
                     raise InvalidRequestError(
                         f"sites {site_name} and {other_name} both have a shared root {root.name!r}, so a scan would "
                         "list only one of them; give each its own name"
