@@ -11,9 +11,10 @@ import pytest
 from livehist.control.ledger import Ledger
 from livehist.errors import ReadError
 from livehist.master.leader import Leader
-from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
+from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS, MasterMachine
 from livehist.master.queries import committer
-from livehist.model.queries import Status
+from livehist.master.queries.runner import QueryRunner
+from livehist.model.queries import ChunkFailure, FailureKind, Status
 from tests.simulation.checker import Checker
 from tests.simulation.cluster import get_parent
 from tests.simulation.executors import SimulatedExecutors
@@ -181,6 +182,31 @@ def test_new_leader_starts_while_a_view_request_loads_a_result(monkeypatch):
 
     monkeypatch.setattr(Leader, "start", start_with_locked_query)
     run_script(monkeypatch, restart_master)
+
+
+def test_new_leader_ignores_failed_reads_until_it_has_loaded_the_plan(monkeypatch):
+    load_plan, apply_events, early_failures = QueryRunner._load_plan, MasterMachine._apply_events, []
+
+    async def load_plan_slowly(runner, committer):
+        await asyncio.sleep(3)
+        await load_plan(runner, committer)
+
+    def receive_with_failure(machine, job, site, events, now):
+        if not job.has_plan:
+            early_failures.append(ChunkFailure(job.ledger.owned.min(), FailureKind.READ, "no such file", "s0-root"))
+            events.failures = [early_failures[-1]]
+        apply_events(machine, job, site, events, now)
+
+    async def restart_master(script):
+        await script.wait_for_coverage()
+        script.world.hosts["m0"].process.kill()
+        script.cluster.start_host(script.world.hosts["m0"])
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    monkeypatch.setattr(QueryRunner, "_load_plan", load_plan_slowly)
+    monkeypatch.setattr(MasterMachine, "_apply_events", receive_with_failure)
+    run_script(monkeypatch, restart_master)
+    assert early_failures
 
 
 @pytest.mark.parametrize("has_stopped", [False, True], ids=["during a stop", "after a stop"])

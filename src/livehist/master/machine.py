@@ -207,7 +207,7 @@ class MasterMachine(Parent[ClusterJob]):
         for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
-            elif failure.chunk_index in job.ledger.owned:
+            elif job.has_plan and failure.chunk_index in job.ledger.owned:
                 job.availability.record_failure(failure, site, job.ledger.owned, now)
                 self._planner.request_plan(job, now)
                 if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
