@@ -9,6 +9,6 @@
   query were rejected: they need a commit for every writer, can never be removed while an old disk may return, and miss
   jobs whose submission was never saved.
 - **Cost:** One commit per term, and at most one per second while jobs start. Unreferenced files of release 188a457 stay
-  on disk unless a leader has seen a reference to that query during its term. A master without data sets or queries
+  on disk unless a leader has seen a reference to them during its term. A master without data sets or queries
   delays changes for up to 3 s, until its first site has reported.
 - **Test:** `tests/cluster/test_derived_durability.py`, `tests/unit/test_derived_repair.py`.

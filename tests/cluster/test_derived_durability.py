@@ -194,3 +194,18 @@ def test_download_follows_files_that_have_moved_since_its_listing(data_directory
         wait_until(lambda: not any(get_path(cluster, root, file).exists() for root in file.replicas))
         paths = download_files(client._connection, "skim", [file], tmp_path / "download", is_published=True)
         assert read_rows(paths).id.tolist() == IDS
+
+
+def test_drain_of_a_submaster_is_withdrawn_if_it_fails_and_else_outlasts_its_leader(data_directory):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        client, submaster = cluster.connect(), cluster.get_node("submaster-site")
+        submit_skim(client, "skim", "*.root").result(120)
+        with pytest.raises(livehist.InvalidRequestError, match="fewer than 2 other nodes"):
+            client.drain_node(submaster.name)
+        submit_skim(client, "skim", "*.root").result(120)
+        cluster.add_worker("site")
+        client.drain_node(submaster.name)
+        cluster.restart_node("master-0")
+        wait_until(lambda: len(client.get_cluster_status().sites[0].slots_by_worker) == 2)
+        with pytest.raises(livehist.InvalidRequestError, match="fewer than 2 other nodes"):
+            client.drain_node("worker-site-0")

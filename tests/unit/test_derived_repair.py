@@ -22,10 +22,11 @@ def test_unreferenced_file_is_deleted_only_if_its_job_is_in_the_history():
 def test_file_of_an_earlier_release_is_deleted_with_its_data_set():
     stores = FakeStores("a0 a1")
     stores.manifest_files = [stores.write_file("a0 a1", tag=JobTag())]
+    unknown_file = stores.write_file("a0", tag=JobTag())
     stores.advance(10)
     stores.manifest_files = []
     stores.advance(10)
-    assert stores.disks == {"a0": {}, "a1": {}}
+    assert stores.disks == {"a0": {unknown_file.name: True}, "a1": {}}
 
 
 def test_file_gets_a_third_copy_as_soon_as_another_site_is_attached():
@@ -195,3 +196,12 @@ def test_reader_gets_a_new_job_only_once_none_of_its_replicas_is_left():
     stores.advance(2)
     assert stores.restart_count == 1
     assert "b0" in stores.manifest_files[0].replicas
+
+
+def test_file_does_not_move_from_one_draining_node_to_another():
+    stores = FakeStores("a0 a1 a2")
+    stores.disks["a0"][stores.add_published_file("a1 a2")] = True
+    stores.machine.set_draining_roots(frozenset({"a0", "a1"}), stores.now)
+    stores.advance(10)
+    assert set(stores.manifest_files[0].replicas) == {"a1", "a2"}
+    assert stores.machine.is_needed("a1")

@@ -23,7 +23,7 @@ from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
 from livehist.model.files import StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
-from livehist.submaster.cluster_identity import load_cluster_id, save_cluster_id
+from livehist.submaster.cluster_identity import load_identity, save_identity
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.system.cpu_slowdown import CpuSlowdown
@@ -90,8 +90,8 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         network=network,
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
         file_service=DerivedService(_create_file_service(config, store.root, resources), store, network),
-        cluster_id=load_cluster_id(Path(config.state_directory)),
-        save_cluster_id=lambda cluster_id: save_cluster_id(Path(config.state_directory), cluster_id),
+        identity=load_identity(Path(config.state_directory)),
+        save_identity=lambda identity: save_identity(Path(config.state_directory), identity),
         is_disk_hung=watchdog.is_hung,
     )
     return Assembly(server, [server.run, watchdog.run])

@@ -2,9 +2,13 @@
 
 The absence of a record does not show that a file is obsolete: the metadata may be empty, foreign or restored from a
 backup. So the name of a derived file has the tag of its job, and only a job of this history loses its files.
+
+A job may outlive its term. So if a site has known a term that this history lacks, that term may have saved or published
+any file of an earlier job, and the history starts anew.
 """
 
 import asyncio
+import logging
 import secrets
 
 from msgspec import Struct
@@ -15,9 +19,11 @@ from livehist.storage.metadata.fenced import FencedStore
 
 PREFIX = "history/"
 RECORD_FORMAT_VERSION = 1
-MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only if a leader has seen a reference to them.
+MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only once a leader has seen them referenced.
 SAVE_INTERVAL_SECONDS = 1.0
 UPGRADED_CLUSTER_ID = "upgraded"  # Of an earlier release's metadata. Each of its backups must get the same one.
+
+logger = logging.getLogger(__name__)
 
 
 class _TermRecord(Struct, frozen=True):
@@ -38,13 +44,19 @@ class History:
         self._token = secrets.token_hex(4)
         self._index = 0
         self._job_counts = {self._token: 0}  # By token.
+        self._discarded_keys: list[str] = []  # Those that are still stored.
+
+    @property
+    def saved_token(self) -> str:
+        """The token for the sites, or none while the next leader would need their previous one to notice a restore."""
+        return "" if self._discarded_keys else self._token
 
     async def load(self) -> None:
         records = {key: decode(value, _TermRecord) for key, value in (await self._store.get_prefix(PREFIX)).items()}
         for key, record in records.items():
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
-            self._job_counts[key.removeprefix(PREFIX)] = record.job_count
         keys = sorted(records, key=lambda key: records[key].index)
+        self._job_counts |= {key.removeprefix(PREFIX): records[key].job_count for key in keys[-MAX_TERM_COUNT:]}
         self.cluster_id = records[keys[-1]].cluster_id if keys else self._create_cluster_id()
         self._index = records[keys[-1]].index + 1 if keys else 0
         await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self._encode_record())
@@ -54,9 +66,17 @@ class History:
         saved_count = 0
         while True:
             await asyncio.sleep(SAVE_INTERVAL_SECONDS)
-            if (count := self._job_counts[self._token]) != saved_count:
-                await self._store.commit(self._encode_record())
-                saved_count = count
+            if (count := self._job_counts[self._token]) != saved_count or self._discarded_keys:
+                keys = self._discarded_keys.copy()
+                await self._store.commit(dict.fromkeys(keys) | self._encode_record())
+                saved_count, self._discarded_keys = count, self._discarded_keys[len(keys) :]
+
+    def check_term_token(self, token: str) -> None:
+        """`token` is the last one that a site has got from any leader."""
+        if token and token not in self._job_counts and len(self._job_counts) > 1:
+            logger.warning("a site has known a term that this metadata lacks; it may have been restored from a backup")
+            self._discarded_keys += [PREFIX + item for item in self._job_counts if item != self._token]
+            self._job_counts = {self._token: self._job_counts[self._token]}
 
     def create_job_tag(self) -> JobTag:
         self._job_counts[self._token] += 1

@@ -149,8 +149,10 @@ class Leader:
 
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
-        if self.records_loaded.is_set() and not self._foreign_sites.accept_report(report, self._history.cluster_id):
-            return
+        if self.records_loaded.is_set():
+            if not self._foreign_sites.accept_report(report, self._history.cluster_id):
+                return
+            self._history.check_term_token(report.term_token)
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
@@ -247,7 +249,7 @@ class Leader:
             match command:
                 case Send(address, message):
                     if isinstance(message, Directive) and not message.needs_capacity:
-                        message.cluster_id = self._history.cluster_id
+                        message.cluster_id, message.term_token = self._history.cluster_id, self._history.saved_token
                     self._network.send(address, message)
                 case EndQuery(job):
                     self._runner.committers[job.spec.query_id].request_end(command)

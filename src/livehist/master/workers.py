@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import LivehistError
+from livehist.errors import InvalidRequestError, LivehistError
 from livehist.master.derived.manager import DerivedManager
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import check_format_version, decode, encode
@@ -21,6 +21,8 @@ from livehist.transport.interface import Network
 
 WORKER_PREFIX = "workers/"
 RECORD_FORMAT_VERSION = 2  # Version 1 has no `incarnation`.
+SUBMASTER_PREFIX = "drained_submasters/"
+DRAIN_FORMAT_VERSION = 1
 UPDATE_INTERVAL_SECONDS = 1.0
 MAX_RECORDS_PER_UPDATE = 1000
 REATTACH_TIMEOUT_SECONDS = 10.0  # A worker is briefly absent after a restart of its sub-master or the leader.
@@ -32,6 +34,11 @@ class _WorkerRecord(Struct, frozen=True):
     is_draining: bool = False
     incarnation: str = ""
     may_return: bool = False  # It was drained while it was attached, as for a restart.
+
+
+class _DrainRecord(Struct, frozen=True):
+    format_version: int
+    incarnation: str
 
 
 class WorkerTable:
@@ -53,6 +60,10 @@ class WorkerTable:
             record = self._records[key.removeprefix(WORKER_PREFIX)] = decode(value, _WorkerRecord)
             if record.format_version != 1:
                 check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
+        for key, value in (await self._store.get_prefix(SUBMASTER_PREFIX)).items():
+            drain = decode(value, _DrainRecord)
+            check_format_version(key, drain.format_version, DRAIN_FORMAT_VERSION)
+            self._draining_submasters[key.removeprefix(SUBMASTER_PREFIX)] = drain.incarnation
 
     async def run(self) -> None:
         while True:
@@ -60,6 +71,8 @@ class WorkerTable:
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
                 await self._commit_records(records)
+            if name := next(self._iter_restarted_submasters(), None):
+                await self._end_drain(name)
             await run_all(self._repeat_drain(*item) for item in list(self._iter_undrained_workers()))
 
     def list_lost_workers(self, site_name: str) -> list[str]:
@@ -82,14 +95,29 @@ class WorkerTable:
                 return False
             record = replace(self._records[name], is_draining=True, may_return=False)
         elif submaster_incarnation := self._find_incarnation(name):
-            self._draining_submasters[name] = submaster_incarnation
-            self._publish_draining_nodes()
-            return self._derived.is_drained(name)
+            return await self._drain_submaster(name, submaster_incarnation)
         else:
             return None
         if record != self._records.get(name):
             await self._commit_records({name: record})
         return self._derived.is_drained(name)
+
+    async def _drain_submaster(self, name: str, incarnation: str) -> bool:
+        """A drain that fails is withdrawn, since no restart follows it."""
+        if self._draining_submasters.get(name) != incarnation:
+            await self._store.commit({SUBMASTER_PREFIX + name: encode(_DrainRecord(DRAIN_FORMAT_VERSION, incarnation))})
+            self._draining_submasters[name] = incarnation
+            self._publish_draining_nodes()
+        try:
+            return self._derived.is_drained(name)
+        except InvalidRequestError:
+            await self._end_drain(name)
+            raise
+
+    async def _end_drain(self, submaster_name: str) -> None:
+        del self._draining_submasters[submaster_name]
+        self._publish_draining_nodes()
+        await self._store.commit({SUBMASTER_PREFIX + submaster_name: None})
 
     def _find_site(self, name: str) -> Child | None:
         return next((site for site in self._sites.values() if name in site.capacity.slots_by_worker), None)
@@ -118,6 +146,10 @@ class WorkerTable:
                 if slot_count and self._is_draining(name, site.capacity.incarnations_by_worker[name]):
                     yield site, name
 
+    def _iter_restarted_submasters(self) -> Iterator[str]:
+        drains = self._draining_submasters.items()
+        return (name for name, incarnation in drains if self._find_incarnation(name) not in (incarnation, None))
+
     def _is_draining(self, name: str, incarnation: str) -> bool:
         record = self._records.get(name)
         return record is not None and record.is_draining and record.incarnation == incarnation
@@ -133,7 +165,5 @@ class WorkerTable:
 
     def _publish_draining_nodes(self) -> None:
         workers = (name for name, record in self._records.items() if record.is_draining)
-        submasters = (
-            name for name, item in self._draining_submasters.items() if self._find_incarnation(name) in (item, None)
-        )
+        submasters = self._draining_submasters.keys() - self._iter_restarted_submasters()
         self._derived.set_draining_nodes([*workers, *submasters])

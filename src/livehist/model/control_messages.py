@@ -133,6 +133,7 @@ class Report(Message):
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
     A sub-master's `cluster_id` is that of the first directive that it ever got. A leader with another one ignores it.
+    Its `term_token` is that of the last directive, also from before a restart.
     """
 
     name: str
@@ -151,6 +152,7 @@ class Report(Message):
     executor_job_ids: list[str] = []
     cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.
     cluster_id: str = ""
+    term_token: str = ""
 
 
 class Assignment(Struct, array_like=True):
@@ -240,7 +242,8 @@ class Directive(Message):
     needs_capacity: bool = False
     profile: dict[str, str] | None = None
     report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
-    cluster_id: str = ""  # Only a leader sends it.
+    cluster_id: str = ""  # Only a leader sends these two. See `History`.
+    term_token: str = ""
 
 
 class Probe(Message):

@@ -1,4 +1,4 @@
-"""The ID of the cluster that a sub-master belongs to. It adopts that of the first leader that it attaches to."""
+"""What a sub-master keeps of its leaders: the cluster ID of the first one, and the term token of the last."""
 
 import logging
 from pathlib import Path
@@ -14,29 +14,31 @@ FORMAT_VERSION = 1
 logger = logging.getLogger(__name__)
 
 
-class _IdentityRecord(msgspec.Struct, frozen=True):
-    format_version: int
-    cluster_id: str
+class ClusterIdentity(msgspec.Struct, frozen=True):
+    """The defaults are those of a sub-master that has never attached."""
+
+    format_version: int = FORMAT_VERSION
+    cluster_id: str = ""
+    term_token: str = ""
 
 
-def load_cluster_id(state_directory: Path) -> str:
-    """Return an empty string if the sub-master has none yet."""
+def load_identity(state_directory: Path) -> ClusterIdentity:
     path = state_directory / CLUSTER_ID_FILE_NAME
     try:
-        record = msgspec.json.decode(path.read_bytes(), type=_IdentityRecord)
+        identity = msgspec.json.decode(path.read_bytes(), type=ClusterIdentity)
     except FileNotFoundError:
-        return ""
+        return ClusterIdentity()
     except msgspec.DecodeError as error:
         logger.warning("%s is corrupt, so this node adopts the ID of the next leader: %s", path, error)
-        return ""
-    check_format_version(path, record.format_version, FORMAT_VERSION)
-    return record.cluster_id
+        return ClusterIdentity()
+    check_format_version(path, identity.format_version, FORMAT_VERSION)
+    return identity
 
 
-def save_cluster_id(state_directory: Path, cluster_id: str) -> None:
-    """A node with a full disk must still work, and tries again after its next start."""
+def save_identity(state_directory: Path, identity: ClusterIdentity) -> None:
+    """A node with a full disk must still work, and tries again in the next term."""
     path = state_directory / CLUSTER_ID_FILE_NAME
     try:
-        write_private_file(path, msgspec.json.encode(_IdentityRecord(FORMAT_VERSION, cluster_id)))
+        write_private_file(path, msgspec.json.encode(identity))
     except OSError as error:
         logger.error("cannot write %s: %s", path, error)

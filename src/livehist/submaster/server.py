@@ -28,6 +28,7 @@ from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
+from livehist.submaster.cluster_identity import ClusterIdentity
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
 from livehist.submaster.root_relay import handle_root_request
@@ -53,16 +54,16 @@ class SubmasterServer:
         network: Network,
         batch_log: BlobStore,
         file_service: FileServer,
-        cluster_id: str = "",
-        save_cluster_id: Callable[[str], None] | None = None,
+        identity: ClusterIdentity | None = None,
+        save_identity: Callable[[ClusterIdentity], None] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
         capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
         self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
         self._profile = profile
         self._is_disk_hung = is_disk_hung
-        self._cluster_id = cluster_id
-        self._save_cluster_id = save_cluster_id
+        self._identity = identity or ClusterIdentity()
+        self._save_identity = save_identity
         self._network = network
         self._batch_log = batch_log
         self._file_service = file_service
@@ -87,7 +88,7 @@ class SubmasterServer:
                 self._machine.receive_report(message, get_time())
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
-                self._adopt_cluster_id(message.cluster_id)
+                self._adopt_identity(message)
                 self._cancel_stale_deliveries()
                 if message.needs_capacity:  # A new connection costs a batch three round trips.
                     self._tasks.spawn(self._network.open_connection(message.address))
@@ -122,11 +123,12 @@ class SubmasterServer:
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
 
-    def _adopt_cluster_id(self, cluster_id: str) -> None:
-        if cluster_id and not self._cluster_id:
-            self._cluster_id = cluster_id
-            if self._save_cluster_id is not None:
-                self._tasks.spawn(asyncio.to_thread(self._save_cluster_id, cluster_id))
+    def _adopt_identity(self, directive: Directive) -> None:
+        if directive.term_token not in ("", self._identity.term_token):
+            cluster_id = self._identity.cluster_id or directive.cluster_id
+            self._identity = ClusterIdentity(cluster_id=cluster_id, term_token=directive.term_token)
+            if self._save_identity is not None:
+                self._tasks.spawn(asyncio.to_thread(self._save_identity, self._identity))
 
     async def _receive_partial(self, job_id: str, sender: str, payload: Buffer) -> Receipt:
         is_accepted = False
@@ -168,7 +170,7 @@ class SubmasterServer:
                 # A sub-master that cannot log or spill falls silent, so that its chunks and workers go elsewhere.
                 case Send(address, message) if not self._is_disk_hung():
                     if isinstance(message, Report):
-                        message.cluster_id = self._cluster_id
+                        message.cluster_id, message.term_token = self._identity.cluster_id, self._identity.term_token
                     self._network.send(address, message)
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))

@@ -92,6 +92,9 @@ class DerivedMachine:
     def __init__(self, has_job: Callable[[JobTag, bool], bool]) -> None:
         self.placement = Placement()
         self._has_job = has_job
+        self._closed_roots: frozenset[str] = (
+            frozenset()
+        )  # The draining ones, unless a new file could get no second copy.
         self._incarnations_by_root: dict[str, str] = {}  # The latest of every node that has attached.
         # The failed requests of each attached root whose digests are unknown since it has attached or begun to drain.
         self._failure_counts_by_unswept_root: dict[str, int] = {}
@@ -147,6 +150,7 @@ class DerivedMachine:
                     self._incarnations_by_root[root] = nodes[root].incarnation
                     self._suspect_root(root)
             self._use_new_nodes(diversity)
+            self._update_closed_roots(now)
             for query_id, files in self._files_by_query.items():
                 if files.moved and not files.needed_roots.isdisjoint(
                     changed_roots
@@ -159,9 +163,10 @@ class DerivedMachine:
             if not new_roots.isdisjoint(files.digests_by_root):
                 files.states.intact.clear()
                 self._request_audit(query_id, now)
-        self._request_first_sweeps(sorted(roots ^ self.placement.draining_roots), now)
         self.placement.set_draining_roots(roots)
         self._use_new_nodes(diversity)
+        self._request_first_sweeps(sorted(new_roots), now)
+        self._update_closed_roots(now)
 
     def suspect_files(self, names: Iterable[str]) -> None:
         """Have every copy of `names` verified. Other names than those of derived files are ignored."""
@@ -231,7 +236,9 @@ class DerivedMachine:
         audit = files.audit = Audit(inventory, files.new_files, self.placement, files.states, files.moved, now)
         if not audit.unverified_files:
             files.states.clear_suspicions(audit.names_by_root)
-        files.referenced_tags.update(parse_job_tag(file.name) for file in audit.files)
+        files.known_names.update(
+            file.name for file in audit.files if not self._has_job(parse_job_tag(file.name), False)
+        )
         surplus = {}
         if inventory.references == files.references and not files.references.is_running:
             surplus = self._take_surplus(query_id, audit)
@@ -289,7 +296,7 @@ class DerivedMachine:
                 del self._sweep_times[root]
                 if root in self.placement.nodes:
                     self._sweeping_roots.add(root)
-                    self._commands.append(RequestDigests(root, root in self.placement.draining_roots))
+                    self._commands.append(RequestDigests(root, root in self._closed_roots))
         self._request_scrubs(now)
         for query_id in [query_id for query_id, time in self._audit_times.items() if time <= now]:
             has_capacity = self._inventory_count < MAX_CONCURRENT_INVENTORIES or query_id in self._publications
@@ -307,6 +314,12 @@ class DerivedMachine:
             self._failure_counts_by_unswept_root[root] = 0
             if root not in self.placement.nodes:
                 del self._failure_counts_by_unswept_root[root]
+
+    def _update_closed_roots(self, now: float) -> None:
+        has_other_nodes = self.placement.diversity.copy_count >= placement.MIN_COPY_COUNT
+        roots = self.placement.draining_roots if has_other_nodes else frozenset()
+        self._request_first_sweeps(sorted(roots ^ self._closed_roots), now)
+        self._closed_roots = roots
 
     def _list_dependents(self, root: str) -> dict[str, QueryFiles]:
         """Return the queries that need a copy on `root`, or whose copies there have not been audited."""
@@ -343,10 +356,8 @@ class DerivedMachine:
                 self._request_audit(query_id, now)
 
     def _take_surplus(self, query_id: str, audit: Audit) -> dict[str, list[str]]:
-        tags, has_record = self._files_by_query[query_id].referenced_tags, audit.inventory.has_record
-        surplus = audit.take_surplus(
-            lambda name: (tag := parse_job_tag(name)) in tags or self._has_job(tag, has_record)
-        )
+        known_names, has_record = self._files_by_query[query_id].known_names, audit.inventory.has_record
+        surplus = audit.take_surplus(lambda name: name in known_names or self._has_job(parse_job_tag(name), has_record))
         if names := audit.list_unreferenced_names():
             logger.warning("keeping %d derived files of query %s, whose job this metadata lacks", len(names), query_id)
         return surplus

@@ -136,7 +136,8 @@ class Placement:
             if (root := min(known_roots + new_roots, key=build_sort_key, default=None)) is None:
                 break
             replicas.append(root)
-        return tuple(dict.fromkeys([*replicas, *holders, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
+        others = sorted(holders, key=lambda root: root not in file.replicas)  # Draining ones must not swap a file.
+        return tuple(dict.fromkeys([*replicas, *others, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
 
     def _list_candidates(
         self, name: str, holder: StoreNode, is_free: Callable[[str], bool], failed_roots: Collection[str]

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from livehist.master.derived.audit import Audit, Copy, References, ReplicasByName
 from livehist.master.derived.copy_states import CopyStates
 from livehist.master.derived.placement import Placement
-from livehist.model.derived import JobTag, compute_listing_digest, parse_rank
+from livehist.model.derived import compute_listing_digest, parse_rank
 from livehist.model.files import FileRecord
 
 MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
@@ -41,7 +41,7 @@ class QueryFiles:
     unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
     has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
-    referenced_tags: set[JobTag] = field(default_factory=set)  # Of the files that had a reference during this term.
+    known_names: set[str] = field(default_factory=set)  # Referenced during this term, but of no job in the history.
     failed_audit_count: int = 0
     error: str = ""
     scrub_at: float = math.inf
