@@ -9,6 +9,7 @@
 | An `njit` function read a global that each chunk sets, and kept the value of its executor's first chunk. | numba compiles globals in, and the machine code outlasts the chunk. | If a chunk leaves such a global with another value than the chunk that compiled it, that chunk is repeated, and the modules are imported again for each chunk from then on. |
 | With `cache=True`, a query got the global of an earlier one. | numba's own key lacks the globals. | The user's functions always use livehist's cache. |
 | A script's `vectorize` function never saw an assignment to a global. | numba pickled it by itself, with a copy of its globals. | It is pickled with the rest of the analysis. |
+| `random.seed` did not compile in an executor. | livehist replaces that function, and numba knew only the original. | The replacement has an overload. |
 | An edited signature ran on the workers without a reload. | Digests lacked the signatures. | They have them. |
 
 **Test.** The tests of numba functions in tests/unit/test_state_between_chunks.py, tests/unit/test_import_check.py and

@@ -11,17 +11,20 @@ has the client's hash seed, packages and absolute paths, so it hides every diffe
 | Digests, with the small values in reserve | Chosen. |
 
 The fork remains for changes and edits. For each variable in use that it found equal, the artifact has a digest and, up to
-1 MiB, a pickle. An executor whose value differs takes the client's, with every variable that shares an object with it. A
-needless replacement is harmless, so that digest can be strict.
+1 MiB, a pickle. An executor whose value differs takes the differing parts of the client's, and keeps its equal ones. A
+needless merge changes nothing, so that digest can be strict.
 
 Without a pickle a difference means a refusal, so a second digest omits what differs between correct imports: floats, and
-the objects of installed packages, some of which executors patch. The strict one decides if the import lacked a file. A large
-array of floats that only the order of a set permutes therefore passes.
+the objects of installed packages, some of which executors patch. Floats count too if the import lacked an input, or if
+another variable was replaced. A large array of floats that the order of a set permutes passes only if no smaller variable in use
+shows that order.
 
 **Wrong guesses.**
 
 - That the client's value is always the right one. `environment={"SCALE": "2"}` is meant to change what the import computes, and
   was overwritten. If a declared variable differs from the client's, a second fork finds the variables that it affects.
+- That whole values could be replaced, one variable at a time. See [the mixed orders](bug-set_order_replaced_in_only_some_variables.md),
+  [the lost identities](bug-replaced_value_loses_object_identity.md) and [the client's paths](bug-client_paths_replace_paths_of_worker.md).
 - That unnamed variables could be sent freely. `getattr` anywhere makes all variables count, including a token that the
   import read from a file. They get no pickle if the import opened a file beside the shipped and installed ones.
 

@@ -194,3 +194,49 @@ def test_change_to_a_result_of_a_cached_method_or_closure_is_shipped(project, de
     analysis = project.load_module(f"{PRELUDE}{definition}\ndef process(events): return {expression}['cut']")
     eval(expression, analysis.__globals__)["cut"] = 5
     assert project.compute_outputs(analysis) == 15
+
+
+@pytest.mark.parametrize("create", ["Scale().draw", "functools.cache(lambda: random.random())"])
+def test_cached_random_numbers_of_one_object_do_not_depend_on_the_calls_of_another(project, create):
+    analysis = project.load_cell(f"""
+        import functools, random
+        class Scale:
+            @functools.cache
+            def draw(self): return random.random()
+        draw_first, draw_second = {create}, {create}
+        def process(events): return {{"first": {{draw_first()}} if events.x[0] else set(), "second": {{draw_second()}}}}
+    """)
+    outputs = project.compute_outputs(analysis)
+    assert len(outputs["first"]) == len(outputs["second"]) == len(outputs["first"] - outputs["second"]) == 1
+
+
+def test_change_to_a_cached_table_that_is_too_large_to_send_is_refused(project):
+    analysis = project.load_module(
+        f"{PRELUDE}load = functools.cache(lambda: numpy.ones(200_000))\ndef process(_): return load()[0]"
+    )
+    assert 3 * analysis(None) == project.compute_outputs(analysis)
+    analysis.__globals__["load"]()[0] = 2
+    with pytest.raises(QueryFailedError, match="cache_clear"):
+        project.compute_outputs(analysis)
+
+
+def test_large_cached_object_that_the_client_has_used_is_loaded_once_and_gets_its_changes(project, capsys):
+    analysis = project.load_module("""
+        import functools, numpy, threading
+        class Corrector:
+            def __init__(self):
+                print("loading")
+                self.table, self.lock, self.scales = numpy.exp(numpy.linspace(0, 1, 200_000)), threading.Lock(), {}
+        load = functools.cache(lambda: Corrector())
+        def process(events):
+            load().table[0] += 1
+            return load().table[0] * load().scales.setdefault(2018, 1)
+    """)
+    analysis.__globals__["load"]().scales[2018] = 5
+    assert project.compute_outputs(analysis) == 3 * 2 * 5
+    assert capsys.readouterr().out == "loading\n" * 2
+
+
+def test_recursive_cached_function_reaches_the_depth_of_a_plain_process(project):
+    source = "count = functools.cache(lambda depth: depth and 1 + count(depth - 1))\ndef process(_): return count(300)"
+    assert project.compute_outputs(project.load_module(PRELUDE + source)) == 900

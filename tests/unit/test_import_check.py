@@ -7,6 +7,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -15,7 +16,7 @@ from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 SET_ORDER_MODULE = """
-import functools, hist, sys, threading
+import enum, functools, hist, numba, numpy, pathlib, sys, tempfile, threading
 NAMES = list(set("abcdefgh"))
 ALIASES = {"names": NAMES, "counts": (COUNTS := [0])}
 AXIS = hist.axis.StrCategory(NAMES)
@@ -36,6 +37,26 @@ def describe_orders(events, names=tuple(NAMES)):
     SCALE = 1
     return {repr((orders, links))}
 def read_locked(events): return LOCKED[1:]
+
+class Flavor: pass
+MUON, NO_CUT, SCRATCH = Flavor(), object(), pathlib.Path(tempfile.gettempdir())
+SETTINGS = {"names": list(NAMES), "cut": NO_CUT, "flavor": MUON, "path": pathlib.Path(__file__)}
+get_settings = functools.cache(lambda: SETTINGS | {"names": list(set("abcdefgh")), "scratch": tempfile.mkdtemp()})
+def describe_parts(events):
+    (SCRATCH / "x").touch(), pathlib.Path(get_settings()["scratch"], "x").touch()
+    values = [(item["cut"] is NO_CUT, item["flavor"] is MUON, item["names"]) for item in (SETTINGS, get_settings())]
+    return {repr((values, SETTINGS["path"] == pathlib.Path(__file__)))}
+
+CODES = numpy.array([float(ord(name)) for name in NAMES])
+TABLE = numpy.outer(CODES, numpy.ones(20_000))
+get_code = numba.njit("f8(i8)")(lambda index: CODES[index])
+Channel = enum.IntEnum("Channel", NAMES)
+@functools.cache
+def get_first(names=tuple(NAMES)): return names[0]
+def read_default(events): return {get_first()}
+def read_table(events): return {NAMES[0]: TABLE[0, 0]}
+def read_compiled(events): return {NAMES[0]: get_code(0)}
+def read_enum(events): return {NAMES[0]: Channel(1).value}
 """
 
 
@@ -43,18 +64,22 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("config.py", SET_ORDER_MODULE)
     script = """
         import livehist, config
-        expected = config.describe_orders(None)
-        print(livehist.run_local(config.describe_orders, "events.root").outputs == expected)
-        try:
-            livehist.run_local(config.read_locked, "events.root")
-        except livehist.QueryFailedError as error:
-            print(error)
+        for analysis in (config.describe_orders, config.describe_parts):
+            expected = analysis(None)
+            print(livehist.run_local(analysis, "events.root").outputs == expected)
+        for name in ('locked', 'table', 'compiled', 'enum', 'default'):
+            analysis = getattr(config, f'read_{name}')
+            try:
+                livehist.run_local(analysis, "events.root")
+            except livehist.QueryFailedError as error:
+                print(error)
     """
     project.write_file("script.py", script)
-    environment = os.environ | {"PYTHONHASHSEED": "1"}
+    environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
-    assert output.startswith("True\n")
-    assert "config.LOCKED has another value" in output
+    assert output.startswith("True\nTrue\n")
+    for name in ("config.LOCKED", "config.TABLE", "compiled into <lambda>", "config.Channel", "config.get_first"):
+        assert f"{name} has another value" in output
 
 
 def compute_outputs_without_file(project, monkeypatch, source):
@@ -85,7 +110,7 @@ def test_value_from_an_absolute_path_that_the_worker_lacks_is_that_of_the_client
     "source",
     [
         f"SCALE = [{LOAD_SCALE}, threading.Lock()]\ndef process(events): return SCALE[0]",
-        f"load = functools.cache(lambda: [{LOAD_SCALE}, threading.Lock()])\nload()\ndef process(_): return load()[0]",
+        f"load = functools.cache(lambda: [{LOAD_SCALE}, {{threading.Lock()}}])\nload()\ndef process(_): load()",
         "if os.path.exists(PATH):\n def process(events): return 2\nelse:\n def process(events): return 1",
     ],
 )
@@ -275,6 +300,8 @@ LIBRARY_STATEMENTS = [
     "for name in ['eta']: library.LIMITS[name] = float('inf')",
     "from library import YEARS\nYEARS.append(2)",
     "import settings\nlibrary.F = 2",
+    "eras = library.ERAS\neras['A'] = 2",
+    "library.STYLE.update({'size': 2}, width=2)",
     "pandas.set_option('display.precision', 2)",
 ]
 NOTEBOOK_CELLS = [
@@ -285,10 +312,11 @@ NOTEBOOK_CELLS = [
 
 def test_assignment_to_an_installed_package_is_shipped_in_any_syntax(project):
     library = """
-        import threading
+        import collections, threading
         A = B = C = D = E = F = G = H = 1
         CUTS, LIMITS, YEARS = {"lock": threading.Lock()}, {}, []
-        def describe(): return repr([A, B, C, D, E, F, G, H, CUTS["pt"], LIMITS, YEARS])
+        ERAS, STYLE = {}, collections.UserDict()
+        def describe(): return repr([A, B, C, D, E, F, G, H, CUTS["pt"], LIMITS, YEARS, ERAS, STYLE])
     """
     project.write_file("site-packages/library.py", library)
     project.write_file("settings.py", "import library\nlibrary.F = 3")
@@ -311,3 +339,68 @@ def test_edited_signature_of_a_numba_function_is_refused_until_a_reload(project)
     project.write_file("analysis.py", template.format("int64"))
     with pytest.raises(InvalidRequestError, match=r"analysis\.halve differs"):
         build_bundle(analysis)
+
+
+def test_module_that_the_analysis_does_not_need_may_require_an_argument(project, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "2018"])
+    project.write_file("options.py", "import sys\nYEAR = sys.argv[1] if sys.argv[1:] else sys.exit(2)")
+    importlib.import_module("options")
+    assert project.compute_outputs(project.load_module("def plot(): import options\ndef process(_): return 1")) == 3
+
+
+def test_path_in_an_installed_package_is_that_of_the_worker(project):
+    analysis = project.load_module("""
+        import iniconfig, pathlib, sys
+        PATHS = [pathlib.Path(iniconfig.__file__), sys.executable]
+        def process(events): return [pathlib.Path(path).exists() for path in PATHS]
+    """)
+    with (
+        mock.patch("iniconfig.__file__", "/client/site-packages/iniconfig/__init__.py"),
+        mock.patch("sys.executable", "/client/python"),
+    ):
+        bundle = build_bundle(importlib.reload(sys.modules["analysis"]).process)
+    with mock.patch("livehist.local.run.build_bundle", lambda *_: bundle):
+        assert project.compute_outputs(analysis) == [True] * 6
+
+
+def test_circular_import_runs_once_and_a_magic_call_may_have_keywords(project):
+    project.write_file("helper.py", "from analysis import SCALE")
+    project.write_file(
+        "analysis.py",
+        """
+        import math
+        math.import_count = getattr(math, "import_count", 0) + 1
+        SCALE = 1
+        import helper
+        def process(events): return math.import_count
+    """,
+    )
+    project.write_file(
+        "script.py",
+        """
+        from analysis import process
+        import livehist
+        def set_up(shell): shell.run_line_magic(magic_name="matplotlib", line="inline")
+        print(livehist.run_local(process, "events.root").outputs)
+    """,
+    )
+    assert subprocess.check_output([sys.executable, "script.py"], text=True, timeout=200) == "1\n"
+
+
+def test_module_may_set_a_variable_to_a_new_value_in_each_import(project, monkeypatch):
+    monkeypatch.setenv("ANALYSIS_ID", "")
+    source = "import os\nos.environ['ANALYSIS_ID'] = str(os.getpid())\n"
+    source += "def process(_): return [bool(os.environ['ANALYSIS_ID'])]"
+    assert project.compute_outputs(project.load_module(source)) == [True] * 3
+
+
+def test_value_that_differs_only_by_rounding_stays_that_of_the_worker(project):
+    analysis = project.load_module("""
+        import hist, numpy, os
+        def create_edges(): return numpy.logspace(0, 1, 5) * (1 + 2**-52 * bool(os.getenv("PYTHONHASHSEED") == "0"))
+        CONFIG = {"axis": hist.axis.Variable(create_edges()), "limit": float(create_edges()[1])}
+        def process(events):
+            edges = create_edges()
+            return [CONFIG["axis"] == hist.axis.Variable(edges), bool(CONFIG["limit"] == edges[1])]
+    """)
+    assert project.compute_outputs(analysis) == [True] * 6

@@ -2,6 +2,7 @@
 
 import pytest
 
+from livehist.errors import QueryFailedError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -38,3 +39,24 @@ def test_random_numbers_that_the_first_call_stores_are_equal_in_all_chunks(proje
             return set(toys)
     """)
     assert len(project.compute_outputs(analysis)) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="numpy has no hook for the key of a Philox generator")
+def test_philox_key_from_a_count_of_calls_is_refused(project):
+    analysis = project.load_cell("""
+        import numpy
+        counts = [0]
+        def process(events):
+            counts[0] += 1
+            return {numpy.random.Generator(numpy.random.Philox(key=counts[0])).random()}
+    """)
+    with pytest.raises(QueryFailedError, match="same random numbers"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.xfail(strict=True, reason="lookups by C code are not observed")
+def test_file_that_only_c_code_looks_for_is_refused(project):
+    project.write_file("scale.json")
+    analysis = project.load_cell("import ctypes\ndef process(_): return [ctypes.CDLL(None).access(b'scale.json', 0)]")
+    with pytest.raises(QueryFailedError, match="was not shipped"):
+        project.compute_outputs(analysis)

@@ -45,6 +45,7 @@ def test_two_modules_with_one_name_keep_their_own_values(project, monkeypatch):
     ("definitions", "expression"),
     [
         ("CUT, SELECTION = 5, 'CUT + 0'", "eval(SELECTION)"),
+        ("cut = 5\ndef keep(cut): return cut", "keep(len(pandas.DataFrame({'x': range(9)}).query('x < @cut')))"),
         ("CUT = 5", "len(pandas.DataFrame({'x': range(9)}).query('x < @CUT'))"),
         ("class Year(enum.Enum):\n A = 2018, 5\n def __init__(self, _, scale): self.scale = scale", "Year.A.scale"),
         ("numpy.savez('scale.npz', muon=5); SCALES = numpy.load('scale.npz')", "int(SCALES['muon'])"),

@@ -13,7 +13,10 @@ from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 def load_processor(project, initial_value, body):
     source = f"""
-        import random, numpy as np
+        import functools, numba, random, numpy as np
+        @numba.njit
+        def seed_compiled(seed): np.random.seed(seed)
+        draw_compiled = numba.njit(lambda: np.random.random())
         class process:
             def __init__(self): self.x = {initial_value}
             def __call__(self, events): {body}
@@ -28,6 +31,12 @@ def load_processor(project, initial_value, body):
         ("None", "self.x = self.x or np.random.RandomState(42); return {self.x.random()}"),
         ("{}", "return {self.x.get(1) and self.x[1].random() or self.x.setdefault(1, random.Random(42)).random()}"),
         ("False", "self.x = self.x or not np.random.seed(42); return {np.random.random()}"),
+        ("{}", "return {self.x.setdefault(1, np.random.default_rng(42)).random()}"),
+        (
+            "False",
+            "self.x = self.x or not seed_compiled(1); return {draw_compiled()}",
+        ),
+        ("functools.cache(lambda: (item.random() for item in [random.Random(1)] * 9))", "return {next(self.x())}"),
         ("42", "self.x += 1; return {np.random.default_rng(self.x).random()}"),
         ("0", "random.seed(self.x); self.x += len(events); return {random.random()}"),
     ],
@@ -45,6 +54,8 @@ def test_seed_that_depends_on_earlier_calls_is_refused(project, initial_value, b
         ("self.x = self.x or np.random.default_rng(42).random(); return {self.x + random.random()}", 3),
         ("self.x = self.x or np.random.default_rng(); return {self.x.random()}", 3),
         ("self.x = self.x or np.random.default_rng(random.getrandbits(64)); return {self.x.random()}", 3),
+        ("self.x = self.x or random.Random(); return {self.x.random() + random.Random(1).random()}", 3),
+        ("self.x = 1; return {draw_compiled()}", 3),
         ("self.x = random.SystemRandom(); return {np.random.default_rng(42).random()}", 1),
         ("self.x = np.random.default_rng(events.x[0]); return {self.x.random()}", 3),
     ],
@@ -122,13 +133,13 @@ def test_value_that_a_trial_call_initialized_is_refused_if_it_changes_the_output
         assert project.compute_outputs(analysis, metadata={"scale": 5}) == 15
 
 
-@pytest.mark.parametrize("default", ["1", "DEFAULT", "int(open('scale.txt').read())"])
+@pytest.mark.parametrize("default", ["1", "DEFAULT", "abs(self.default)", "int(open('scale.txt').read() or events)"])
 def test_setting_with_a_default_that_the_first_call_applies_is_accepted(project, default):
     project.write_file("scale.txt", "1")
     analysis = project.load_cell(f"""
         DEFAULT = 1
         class Processor:
-            def __init__(self): self.scale = None
+            def __init__(self): self.scale, self.default = None, 1
             def __call__(self, events):
                 if self.scale is None: self.scale = {default}
                 return self.scale
@@ -183,3 +194,34 @@ def test_changes_of_a_module_to_a_package_do_not_accumulate_when_it_is_imported_
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
     assert output.endswith(f"{[(2, 0)] * 3}\n")
+
+
+def test_setting_of_the_script_or_the_constructor_may_replace_a_value_from_the_events(project):
+    project.write_file(
+        "script.py",
+        """
+        import livehist
+        SCALE = 5
+        class Processor:
+            def __init__(self, offset):
+                if offset: self.offset = offset
+                else: self.offset = None
+            def __call__(self, events):
+                global SCALE
+                if SCALE is None: SCALE = len(events)
+                if self.offset is None: self.offset = len(events)
+                return SCALE + self.offset
+        print(livehist.run_local(Processor(1), "events.root").outputs)
+    """,
+    )
+    assert subprocess.check_output([sys.executable, "script.py"], text=True, timeout=200) == "6\n"
+
+
+def test_numba_function_may_seed_the_generator_of_python(project):
+    analysis = project.load_cell("""
+        import numba, random
+        @numba.njit
+        def draw(seed): random.seed(seed); return random.random()
+        def process(events): return {draw(1)}
+    """)
+    assert project.compute_outputs(analysis) == analysis(None)

@@ -45,3 +45,8 @@ class FrozenValueWatch:
 def has_stale_helper(program: Program) -> bool:
     """Return whether a helper has machine code with other values than those in the key of `program`."""
     return any(_compiled_keys[item] != {_compute_key_hash(item)} for item in program.helpers if item in _compiled_keys)
+
+
+def compute_current_keys() -> dict[Any, int | None]:
+    """Return, for each function that has been compiled, a hash of the values that a new compilation would have."""
+    return {function: _compute_key_hash(function) for function in list(_compiled_keys)}

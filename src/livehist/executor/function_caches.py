@@ -9,10 +9,11 @@ import functools
 import hashlib
 import math
 import pickle
+import sys
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from typing import Any
 from unittest import mock
@@ -27,16 +28,17 @@ from livehist.executor.import_check import ImportCheck
 from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.state_records import Record
 from livehist.executor.withheld_inputs import WithheldInputGuard
-from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
-from livehist.shipping.client_caches import ClientCache, ClientResult
+from livehist.shipping.client_caches import ClientCache, ClientResult, OmittedValue
 from livehist.shipping.pickling import CachedFunction
 from livehist.shipping.random_state import mix_seed
-from livehist.shipping.value_digests import compute_digest, compute_structure_digest
+from livehist.shipping.value_digests import compute_digest
 
 # Each saved result costs two comparisons of the state. A function with more misses is emptied after every chunk.
 MAX_MISS_COUNT_PER_CHUNK = 64
 MAX_SAVED_RESULT_COUNT = 256
+_FRAME_COUNT_PER_MISS = 6  # They must not count toward the recursion limit of a recursive function.
 
 
 @dataclass
@@ -79,6 +81,7 @@ class FunctionCaches:
         self._results_by_function: dict[Any, _SavedResults] = {}
         self._client_results: dict[Any, dict[Call, ClientResult]] = {}
         self._unverified_calls: dict[Any, set[Call]] = {}  # An import made them without an input of the client.
+        self._ordinals: dict[int, int] = {}
         self._inserted_entry: tuple[Any, Any] | None = None  # A function, and the result of its next miss.
         _ObservingFactory.caches = self
 
@@ -86,6 +89,7 @@ class FunctionCaches:
         for function in list(self._results_by_function):
             self._reset_cache(function)
         self._snapshot, self._results_by_function, self._client_results, self._unverified_calls = None, {}, {}, {}
+        self._ordinals = {}
 
     def finish_load(self, caches: list[ClientCache]) -> None:
         """Make the entries that the imports have left agree with the client's `caches`."""
@@ -139,14 +143,23 @@ class FunctionCaches:
             function(*call.arguments, **dict(call.keywords))
         self._inserted_entry = None
 
-    def _list_snapshots(self) -> list[Snapshot]:
+    def list_snapshots(self) -> list[Snapshot]:
         snapshots = [results.snapshot for results in list(self._results_by_function.values())]
         return [] if self._snapshot is None else [self._snapshot, *snapshots]
+
+    def list_changed_values(self) -> list[Any]:
+        """Return what the last call has stored in cached results, and the results whose changes cannot be detected."""
+        values: list[Any] = []
+        for function, results in list(self._results_by_function.items()):
+            values += (
+                list_cache_entries(function) if results.snapshot.problem else results.snapshot.read_changes().values()
+            )
+        return values
 
     def _find_results(self, function: Any) -> _SavedResults | None:
         """Return None unless `function` is part of the analysis's state."""
         if function not in self._results_by_function:
-            snapshots = self._list_snapshots()
+            snapshots = self.list_snapshots()
             if not any(item.has_saved(function) for item in snapshots):
                 return None
             self._results_by_function[function] = _SavedResults(
@@ -206,7 +219,8 @@ class FunctionCaches:
         return results.inputs[-1:]
 
     def _read_changes(self) -> dict[Record, Any]:
-        return {key: value for snapshot in self._list_snapshots() for key, value in snapshot.read_changes().items()}
+        changes = (item for snapshot in self.list_snapshots() for item in snapshot.read_changes().items())
+        return {record: contents for record, contents in changes if record.owner is not sys.getrecursionlimit}
 
     def _compute_result(
         self, function: Any, call: Call, compute_result: Callable[[], Any], results: _SavedResults, is_observed: bool
@@ -230,15 +244,23 @@ class FunctionCaches:
 
     def _derive_seed(self, function: Any, call: Call, results: _SavedResults) -> bytes | None:
         """Return None unless a single process would make `call` only once for all chunks."""
-        values, snapshots, info = call.list_values(), self._list_snapshots(), function.cache_info()
+        values, snapshots, info = call.list_values(), self.list_snapshots(), function.cache_info()
         is_full = info.maxsize is not None and info.currsize >= info.maxsize
         if results.is_cleared or is_full or threading.current_thread() is not threading.main_thread():
             return None
         if not all(is_plain_argument(value) or value in snapshots[0] for value in values):
             return None
-        return _get_name(function).encode() + compute_digest(
-            list(filter(is_plain_argument, values)), self._import_check.directories
-        )
+        names = [value if is_plain_argument(value) else self._get_ordinal(value) for value in values]
+        return compute_digest([_get_name(function), self._get_ordinal(function), names], self._import_check.directories)
+
+    def _get_ordinal(self, value: Any) -> int | None:
+        """Return the index of `value` among the state's objects of its class, or cached functions of its name."""
+        if id(value) not in self._ordinals and self._snapshot is not None:
+            objects = self._snapshot.list_objects(type(value))
+            if type(value) is CachedFunction:
+                objects = [item for item in objects if _get_name(item) == _get_name(value)]
+            self._ordinals |= {id(item): index for index, item in enumerate(objects)}
+        return self._ordinals.get(id(value))
 
     @contextmanager
     def _replace_streams(self, label: bytes) -> Iterator[None]:
@@ -259,7 +281,7 @@ class FunctionCaches:
                 record.write_contents(state)
 
     def _list_generator_records(self) -> list[Record]:
-        return [record for snapshot in self._list_snapshots() for record in snapshot.generator_records]
+        return [record for snapshot in self.list_snapshots() for record in snapshot.generator_records]
 
     def _dump_random_state(self) -> bytes:
         return pickle.dumps([get_global_state(), [record.read_contents() for record in self._list_generator_records()]])
@@ -270,10 +292,31 @@ class FunctionCaches:
         if expected is None or compute_digest([result], check.directories) == expected.digest:
             return result
         if expected.values:
+            if expected.digest:  # The merged result is part of the initial state from now on.
+                values = (self._merge_result(function, result, expected.values[0]),)
+                expected = self._client_results[function][call] = expected._replace(digest=b"", values=values)
             return expected.values[0]
-        if compute_structure_digest(result, check.directories, check.package_names) != expected.structure_digest:
-            raise check.build_refusal(f"the cached result of {_get_name(function)}", "call its cache_clear()")
+        if expected.summary is None or not check.has_summary(result, expected.summary):
+            raise self._build_refusal(function)
         return result
+
+    def _merge_result(self, function: Any, own: Any, client: Any) -> Any:
+        snapshot = self._snapshot
+        earlier_changes = set(snapshot.list_changed_records() if snapshot else ())
+        result = self._import_check.create_merger().merge_values(own, client)
+        if any(type(part) is OmittedValue for part in list_reachable_objects(result)):
+            raise self._build_refusal(function)
+        if snapshot is not None:
+            generator_count, parts = len(snapshot.generator_records), [result]
+            for record in set(snapshot.list_changed_records()) - earlier_changes:
+                record.saved = record.read_contents()
+                parts += record.list_children()
+            snapshot.add_values(parts, Origin.MODULE)
+            mix_seed(snapshot.list_generators()[generator_count:], self._seed)
+        return result
+
+    def _build_refusal(self, function: Any) -> AnalysisRefusedError:
+        return self._import_check.build_refusal(f"the cached result of {_get_name(function)}", "call its cache_clear()")
 
 
 def _has_value(result: ClientResult | None) -> bool:
@@ -303,7 +346,12 @@ class _ObservingFactory:
 
         def handle_miss(*arguments: Any, **keywords: Any) -> Any:
             call = Call(arguments, tuple(keywords.items()))
-            return caches.call_function(cached_function, call, functools.partial(function, *arguments, **keywords))
+            sys.setrecursionlimit(sys.getrecursionlimit() + _FRAME_COUNT_PER_MISS)
+            try:
+                return caches.call_function(cached_function, call, functools.partial(function, *arguments, **keywords))
+            finally:
+                with suppress(RecursionError):  # This frame is at the limit. The next chunk restores it.
+                    sys.setrecursionlimit(sys.getrecursionlimit() - _FRAME_COUNT_PER_MISS)
 
         cached_function = CachedFunction(handle_miss, *options)
         cached_function.cache_clear = _CacheClearer(caches, cached_function)

@@ -22,6 +22,7 @@ from numba._helperlib import (  # type: ignore[attr-defined]
     rnd_seed,
     rnd_set_state,
 )
+from numba.extending import overload
 from numpy.random import _mt19937, bit_generator, mtrand
 
 from livehist.environment.library_patches import replace_attributes
@@ -41,6 +42,7 @@ _GLOBAL_STATE = _NumpyState.from_address(_GLOBAL_GENERATOR.ctypes.state_address)
 _seed_python_generator = random.Random.seed
 _convert_entropy = bit_generator._coerce_to_uint32_array  # type: ignore[attr-defined]
 _explicit_seeds: set[int] = set()
+_seeded_numba_states: list[tuple[int, int]] = []
 
 
 def _derive_seed(seed: bytes, label: str, byte_count: int = 16) -> bytes:
@@ -116,8 +118,10 @@ def install_entropy_source() -> None:
     _ENTROPY_SOURCE.set_seed(secrets.token_bytes(16))
     replace_attributes({(bit_generator, "_coerce_to_uint32_array"): _record_entropy})
     replace_attributes({(_mt19937, "operator"): SimpleNamespace(index=_record_legacy_seed)})
+    original_seed = random.seed
     replace_attributes({(random.Random, "seed"): _seed_from_entropy_source})
     replace_attributes({(random, "seed"): random._inst.seed, (bit_generator, "randbits"): _ENTROPY_SOURCE.draw_bits})
+    overload(random.seed)(lambda seed: lambda seed: original_seed(seed))  # numba implements only the original.
     np.random.seed(0)  # Discards the generator's `SeedSequence`, which holds the operating system's entropy.
 
 
@@ -161,6 +165,17 @@ def seed_global_generators(seed: bytes) -> None:
     # numba's public `seed` takes 32 bits, which would give two of 100,000 chunks the same stream.
     rnd_seed(rnd_get_py_state_ptr(), _derive_seed(seed, "numba random"))
     rnd_seed(rnd_get_np_state_ptr(), _derive_seed(seed, "numba numpy.random"))
+    _seeded_numba_states[:] = _sample_numba_states()
+
+
+def _sample_numba_states() -> list[tuple[int, int]]:
+    states = map(_NumbaState.from_address, (rnd_get_py_state_ptr(), rnd_get_np_state_ptr()))
+    return [(state.position, state.words[1]) for state in states]
+
+
+def has_used_numba_generators() -> bool:
+    """Compiled code seeds them unobserved."""
+    return _seeded_numba_states != _sample_numba_states()
 
 
 @contextmanager
@@ -172,7 +187,9 @@ def replace_global_streams(seed: bytes) -> Iterator[None]:
         vars(_ENTROPY_SOURCE).copy(),
         take_explicit_seeds(),
     )
+    seeded_states = _seeded_numba_states.copy()
     seed_global_generators(seed)
+    take_explicit_seeds()
     try:
         yield
     finally:
@@ -182,5 +199,5 @@ def replace_global_streams(seed: bytes) -> Iterator[None]:
         for address, state in zip((rnd_get_py_state_ptr(), rnd_get_np_state_ptr()), numba_states, strict=True):
             rnd_set_state(address, state)
         vars(_ENTROPY_SOURCE).update(source_state)
-        _explicit_seeds.clear()
+        _seeded_numba_states[:] = seeded_states
         _explicit_seeds.update(seeds)

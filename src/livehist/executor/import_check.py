@@ -1,9 +1,10 @@
 """An executor's import of the shipped modules, and its comparison with the client's.
 
 Only here do the hash seed, the installed packages and the files at absolute paths show their effects. A variable that
-differs gets the client's value, together with those that share objects with it. Otherwise the analysis is refused.
+differs gets the client's value. The analysis is refused if it, or what the import derived from it, cannot.
 """
 
+import enum
 import importlib
 import os
 import sys
@@ -11,16 +12,21 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from livehist.executor.failures import AnalysisRefusedError
+from livehist.executor.frozen_values import compute_current_keys
+from livehist.executor.value_merging import ValueMerger
 from livehist.executor.withheld_inputs import WithheldInputGuard
-from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, list_reachable_objects
-from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable
+from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import list_package_names
 from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.value_digests import compute_structure_digest
+from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 
 _MISSING = object()
 
@@ -35,6 +41,7 @@ class ImportCheck:
         self._expected, self._constants, self._guard = artifact.expected_import, artifact.assigned_constants, guard
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []
+        self._values: dict[Variable, Any] = {}
         self.package_names = list_package_names(self._expected.module_names)
         self.directories = [
             *map(os.fsdecode, self._expected.directories),
@@ -52,7 +59,10 @@ class ImportCheck:
                 importlib.import_module(name)
             except MemoryError:
                 raise
-            except Exception:  # The import is repeated, and reports its error, if the analysis needs the module.
+            except (
+                Exception,
+                SystemExit,
+            ):  # The import is repeated, and reports its error, if the analysis needs the module.
                 continue
             assign_constants(name, self._constants.get(name, {}))
         for name in other_names if module_names else ():  # A module may have assigned its own value to a package.
@@ -63,33 +73,55 @@ class ImportCheck:
     def get_replacement(self, value: Any) -> Any:
         return self._replacements.get(id(value), (value, value))[1]
 
+    def create_merger(self) -> ValueMerger:
+        return ValueMerger(self.directories, self.package_names, self._values.values(), not self._guard.missing_paths)
+
     def _check_variables(self) -> None:
         names = [name for name in self._expected.module_names if name in sys.modules]
         all_values = dict(item for name in names for item in iter_variables(name))
         expectations = {Variable(item.module_name, item.path): item for item in self._expected.variables}
-        values = {key: all_values.get(key, _MISSING) for key in expectations if key.module_name in sys.modules}
-        client_values: dict[Variable, Any] | None = None
-        replaced: set[Variable] = set()
+        self._values = {key: all_values.get(key, _MISSING) for key in expectations if key.module_name in sys.modules}
         self._replacements, self.cached_functions = {}, []
-        for variable, value in values.items():
-            expected = expectations[variable]
-            if variable in replaced or (expected.has_value and self._has_equal_digest(variable, value, expected)):
-                continue
-            if expected.has_value:
-                client_values = self._load_client_values() if client_values is None else client_values
-                if (group := _find_linked_variables(variable, values, names)) <= client_values.keys():
-                    for member in group:
-                        member.set_value(client_values[member])
-                        if type(values[member]) not in SCALAR_TYPES:
-                            self._replacements[id(values[member])] = values[member], client_values[member]
-                    replaced |= group
-                    continue
-            if not self._is_equivalent(variable, value, expected):
-                if expected.is_named:
+        unchecked = [variable for variable in self._values if not expectations[variable].has_value]
+        differences = [
+            variable
+            for variable, value in self._values.items()
+            if expectations[variable].has_value and not self._has_equal_digest(variable, value, expectations[variable])
+        ]
+        client_values = self._load_client_values() if differences else {}
+        unchecked += [variable for variable in differences if variable not in client_values]
+        has_changes = self._replace_values({key: client_values[key] for key in differences if key in client_values})
+        for variable in unchecked:
+            if not self._is_equivalent(variable, self._values[variable], expectations[variable], has_changes):
+                if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
                 variable.set_value(ChangedValueThatCannotBePickled())
-        if self._replacements:
-            self.cached_functions = list(filter(has_plain_entries, values.values()))
+
+    def _replace_values(self, client_values: Mapping[Variable, Any]) -> bool:
+        """Return whether a value has changed by more than rounding, paths or the state of a library's object."""
+        if not client_values:
+            return False
+        merger, keys, has_changes = self.create_merger(), compute_current_keys(), False
+        for variable, client_value in client_values.items():
+            if (value := merger.merge_values(own := self._values[variable], client_value)) is own:
+                continue
+            is_changed = not self.has_summary(value, summarize_value(own, self.directories, self.package_names))
+            if isinstance(owner := variable.find_owner()[0], type) and issubclass(owner, enum.Enum | tuple):
+                if is_changed:  # The members or fields of such a class are fixed when it is created.
+                    raise self.build_refusal(f"{variable.module_name}.{owner.__qualname__}")
+                continue
+            variable.set_value(value)
+            has_changes |= is_changed
+            if type(own) not in SCALAR_TYPES:
+                self._replacements[id(own)] = own, value
+        for function, key in compute_current_keys().items() if has_changes else ():
+            if key != keys[function]:
+                raise self.build_refusal(f"a global that the import compiled into {function.__qualname__}")
+        self.cached_functions = list(filter(has_plain_entries, self._values.values()))
+        return has_changes
+
+    def has_summary(self, value: Any, summary: ValueSummary) -> bool:
+        return are_equal_summaries(summary, summarize_value(value, self.directories, self.package_names))
 
     def _load_client_values(self) -> dict[Variable, Any]:
         try:
@@ -100,16 +132,23 @@ class ImportCheck:
     def _has_equal_digest(self, variable: Variable, value: Any, expected: ExpectedVariable) -> bool:
         return variable.compute_digest(value, self.directories) == expected.digest
 
-    def _is_equivalent(self, variable: Variable, value: Any, expected: ExpectedVariable) -> bool:
-        """Rounding and livehist's patches change digests too, so those count only if the import lacked an input."""
+    def _is_equivalent(self, variable: Variable, value: Any, expected: ExpectedVariable, has_changes: bool) -> bool:
+        """Rounding and livehist's patches change digests too, so those count only if there is another cause.
+
+        With `has_changes`, the import may have derived `value` from a variable that has since been replaced.
+        """
         guard = self._guard
+        lacks_input = bool(guard.missing_packages or guard.missing_paths)
         if expected.library_name is not None:
-            if not (guard.missing_packages or guard.missing_paths):
+            if not lacks_input:
                 return True
             if expected.library_name in guard.missing_packages:
                 return False
-        elif guard.missing_paths or (guard.missing_packages and variable.is_defined_as(value)):
-            return self._has_equal_digest(variable, value, expected)
+        elif lacks_input or has_changes:
+            # A summary omits the correction set or model that a missing file may have held.
+            if variable.is_defined_as(value) or (guard.missing_paths and type(value) is not np.ndarray):
+                return self._has_equal_digest(variable, value, expected)
+            return self.has_summary(value, expected.summary)
         return compute_structure_digest(value, self.directories, self.package_names) == expected.structure_digest
 
     def build_refusal(
@@ -122,19 +161,6 @@ class ImportCheck:
         steps += [f"the worker lacks {path}: ship it with files=" for path in self._guard.missing_paths]
         advice = "; ".join(steps) or step
         return AnalysisRefusedError(
-            f"{subject} has another value on the worker than in the client, whose value is too large or cannot be "
-            f"pickled. To make them equal: {advice}."
+            f"{subject} has another value on the worker than in the client, whose value cannot be sent in its place."
+            f" To make them equal: {advice}."
         )
-
-
-def _find_linked_variables(
-    variable: Variable, values: Mapping[Variable, Any], module_names: list[str]
-) -> set[Variable]:
-    """Return `variable` and those that share mutable objects with it, directly or through one another."""
-    group, new_members = set[Variable](), {variable}
-    values = {key: value for key, value in values.items() if key == variable or not has_plain_entries(value)}
-    while new_members:
-        group |= new_members
-        finder = AliasFinder(list_reachable_objects([values[member] for member in new_members]), module_names)
-        new_members = {key for key, value in values.items() if key not in group and finder.list_shared_objects(value)}
-    return group

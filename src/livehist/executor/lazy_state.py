@@ -3,7 +3,7 @@
 import dis
 import functools
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
@@ -38,9 +38,25 @@ def _is_unset(value: Any) -> bool:
     return value is None or (type(value) in (bool, int, float) and not value)
 
 
+def _uses_arguments(store: dis.Instruction, earlier: list[dis.Instruction]) -> bool:
+    """Return whether the statement that ends with `store` reads a local other than `self`, so perhaps the events."""
+    first_line = store.positions and store.positions.lineno
+    for item in reversed(earlier):
+        if (
+            item.opname.startswith(("POP_", "STORE_"))
+            and item.positions
+            and (item.positions.lineno or 0) <= (first_line or 0)
+        ):
+            break
+        is_local = item.opcode in dis.haslocal or item.opcode in dis.hasfree
+        if is_local and item.opname.startswith("LOAD_") and item.argval != "self":
+            return True
+    return False
+
+
 @functools.lru_cache(maxsize=4096)
 def _list_accesses(outer_code: CodeType) -> _Accesses:
-    accesses = _Accesses({}, set(), set())
+    accesses, flag_names = _Accesses({}, set(), set()), set()
     for code in iter_code_objects(outer_code):
         instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
         for index, item in enumerate(instructions):
@@ -49,13 +65,16 @@ def _list_accesses(outer_code: CodeType) -> _Accesses:
                 following = " ".join(other.opname for other in instructions[index + 1 : index + 3])
                 accesses.tested_names.update([name] if _TEST_PATTERN.match(following) else [])
             elif item.opname in ("STORE_ATTR", "STORE_GLOBAL"):
-                is_increment = instructions[index - 1].opname == "SWAP"
                 source = instructions[index - 1 - (item.opname == "STORE_ATTR")]  # The owner follows the value.
-                accesses.constants[name] = source.argval if source.opname == "LOAD_CONST" else _MISSING
-                accesses.tested_names.update([name] if is_increment else [])
-                # Any other constant is the default of a setting, which the client may replace.
-                if source.opname not in ("LOAD_CONST", "LOAD_GLOBAL") or source.argval is True:
+                constant = source.argval if source.opname == "LOAD_CONST" else _MISSING
+                accesses.constants[name] = constant if accesses.constants.get(name, constant) is constant else _MISSING
+                flag_names.update([name] if constant is True else [])
+                if is_increment := instructions[index - 1].opname == "SWAP":
+                    accesses.tested_names.add(name)
+                # A trial call would have left the same value as any other, unless that depends on its events.
+                if is_increment or _uses_arguments(item, instructions[:index]):
                     accesses.computed_names.add(name)
+    accesses.computed_names.update(flag_names if accesses.computed_names else ())
     return accesses
 
 
@@ -81,7 +100,7 @@ def _find_initial_values(instance_type: type, snapshot: Snapshot) -> dict[str, A
     return {name[1:]: value for name, value in values.items() if name in names and name[0] == "." and _is_unset(value)}
 
 
-def list_lazy_variables(snapshot: Snapshot) -> list[LazyVariable]:
+def list_lazy_variables(snapshot: Snapshot, explicit_names: Container[str]) -> list[LazyVariable]:
     """Return the client's variables that the analysis's code assigns, and that no longer are None, False or zero."""
     record_by_id = {id(record.owner): record for record in snapshot.origins if isinstance(record, records.DictRecord)}
     functions = [record.owner for record in snapshot.origins if type(record.owner) is FunctionType]
@@ -100,5 +119,5 @@ def list_lazy_variables(snapshot: Snapshot) -> list[LazyVariable]:
         if (record := record_by_id.get(key)) is not None and snapshot.origins[record].is_pickled
         for name, value in find_initial_values(instance_type).items()
     ]
-    candidates = [*variables, *attributes]
+    candidates = [variable for variable in (*variables, *attributes) if variable.name not in explicit_names]
     return [variable for variable in candidates if not _is_unset(variable.record.saved.get(variable.name))]

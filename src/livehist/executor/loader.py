@@ -89,6 +89,22 @@ class AnalysisLoader:
             self._changed_records = self.snapshot.list_changed_records()
         return self._changed_records
 
+    def has_changed_state(self) -> bool:
+        """Return whether the last call may have left anything for the next one."""
+        return bool(self.snapshot.problem or self.list_changed_records() or self._function_caches.list_changed_values())
+
+    def list_changed_values(self) -> list[Any]:
+        contents = [record.read_contents() for record in self.list_changed_records()]
+        return [*contents, *self._function_caches.list_changed_values()]
+
+    def is_seeded_per_chunk(self, generator: Any) -> bool:
+        return any(generator in snapshot for snapshot in self._function_caches.list_snapshots())
+
+    def reset_streams(self) -> None:
+        """Like `reset_state`, but keep all changes except the random numbers that were drawn."""
+        self.snapshot.restore_state(())
+        self._start_streams()
+
     def has_used_stale_code(self) -> bool:
         """Return whether the last call may have run numba code with the globals of an earlier one.
 
@@ -123,9 +139,12 @@ class AnalysisLoader:
         self._prepare_call(keeps_changes=True)
 
     def _prepare_call(self, keeps_changes: bool) -> None:
+        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed), keeps_changes)
+        self._start_streams()
+
+    def _start_streams(self) -> None:
         self._changed_records = None
         self._working_directory.enter_directory()
-        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed), keeps_changes)
         seed_global_generators(self._seed)
         mix_seed(self.snapshot.list_generators(), int.from_bytes(self._seed))
         take_explicit_seeds()
@@ -216,5 +235,8 @@ class AnalysisLoader:
         if name in self._import_hook.shipped_names:
             if new_generators or random_state != pickle.dumps(get_global_state()):
                 snapshot.problem = f"{name} uses random numbers, and is imported inside a function"
-            elif any(snapshot.origins[record] is not Origin.CLIENT for record in earlier_changes):
+            elif any(
+                snapshot.origins[record] is not Origin.CLIENT and record.owner is not sys.getrecursionlimit
+                for record in earlier_changes  # A cached function raises the recursion limit while it runs.
+            ):
                 snapshot.problem = f"{name} is imported inside a function, after a change to another module"

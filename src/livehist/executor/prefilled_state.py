@@ -224,6 +224,7 @@ class PrefilledStateGuard:
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
         self._has_lazy_variables = True
+        self._lazy_variables: tuple[Snapshot | None, list[LazyVariable]] = None, []
         self._probed_datasets: set[str] = set()
 
     def run_analysis(
@@ -255,27 +256,40 @@ class PrefilledStateGuard:
         if dataset in self._probed_datasets or not self._has_lazy_variables:
             return outputs
         self._probed_datasets.add(dataset)
-        variable_count = len(list_lazy_variables(self._loader.snapshot))
+        variable_count = len(self._list_lazy_variables())
         self._has_lazy_variables = variable_count > 0
+        if not variable_count:
+            return outputs
+        digests = _compute_leaf_digests(outputs)
         with discard_printed_text():
             for index in range(variable_count):
-                expected = _compute_leaf_digests(outputs)
-                for _ in range(_CONFIRMATION_COUNT):
-                    reset_state()  # It may load the analysis again, with new records.
-                    variable = list_lazy_variables(self._loader.snapshot)[index]
-                    name = _describe_entry(variable.record, variable.name, self._loader.snapshot)
-                    first = self._run_first_call(variable, run_chunk) or expected
-                    reset_state()
-                    repeated = _compute_leaf_digests(outputs := run_chunk())
-                    if not (expected := _select_differences(expected, repeated, first)):
-                        break
-                else:
-                    raise AnalysisRefusedError(
-                        f"its first call sets {name}, which was already set at submission, for example by a trial "
-                        "call, and gives other outputs. Submit a new processor, run its cell again or call "
-                        "importlib.reload on its module. Pass a setting to the constructor."
-                    )
-        return outputs
+                self._probe_lazy_variable(index, run_chunk, reset_state, digests)
+            reset_state()
+            return run_chunk()
+
+    def _list_lazy_variables(self) -> list[LazyVariable]:
+        """Loading the analysis again replaces its snapshot, but keeps the order of these."""
+        if self._lazy_variables[0] is not (snapshot := self._loader.snapshot):
+            self._lazy_variables = snapshot, list_lazy_variables(snapshot, self._loader.artifact.explicit_names)
+        return self._lazy_variables[1]
+
+    def _probe_lazy_variable(
+        self, index: int, run_chunk: Callable[[], Any], reset_state: Callable[[], None], expected: _Digests
+    ) -> None:
+        for _ in range(_CONFIRMATION_COUNT):
+            reset_state()
+            variable, snapshot = self._list_lazy_variables()[index], self._loader.snapshot
+            first = self._run_first_call(variable, run_chunk)
+            if first is None or first == expected:
+                return
+            reset_state()
+            if not (expected := _select_differences(expected, _compute_leaf_digests(run_chunk()), first)):
+                return
+        raise AnalysisRefusedError(
+            f"its first call sets {_describe_entry(variable.record, variable.name, snapshot)}, which was already set "
+            "at submission, for example by a trial call, and gives other outputs. Submit a new processor, run its "
+            "cell again or call importlib.reload on its module. Assign a setting in the script or the constructor."
+        )
 
     def _run_first_call(self, variable: LazyVariable, run_chunk: Callable[[], Any]) -> _Digests | None:
         """Return the digests of the outputs without the value of `variable`, if the call then sets it."""

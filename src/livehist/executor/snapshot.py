@@ -103,6 +103,10 @@ class Snapshot:
     def create_sibling(self) -> "Snapshot":
         return Snapshot(self._library_objects, self._parent)
 
+    def list_objects(self, object_type: type) -> list[Any]:
+        """Return the objects of exactly `object_type`, in an order that is the same in every executor."""
+        return [value for value in self._objects.values() if type(value) is object_type]
+
     def list_generators(self) -> list[Any]:
         return [record.owner for record in self.generator_records]
 

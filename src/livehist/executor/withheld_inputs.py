@@ -94,6 +94,7 @@ class WithheldInputGuard:
         self.tolerated_lookup_count = 0
         self.missing_packages: dict[str, None] = {}
         self.missing_paths: dict[str, None] = {}
+        self._missed_variables: set[str] = set()
         self._client_packages = environment.installed_packages
         sys.meta_path.append(_MissingPackageFinder(self._check_missing_package))
         WithheldInputGuard.current = self
@@ -123,8 +124,8 @@ class WithheldInputGuard:
             self._error = None
 
     def withhold_defaults(self, names: Iterable[str]) -> None:
-        """Hide the values that an import gave to the variables `names` in place of the client's."""
-        for name in self._withheld_names.intersection(names):
+        """Hide the values that an import gave to those of the variables `names` that it found unset."""
+        for name in self._missed_variables.intersection(names):
             if not MACHINE_VARIABLE.fullmatch(name):
                 os.environ._data.pop(os.fsencode(name), None)  # type: ignore[attr-defined]
 
@@ -214,6 +215,7 @@ class WithheldInputGuard:
         return is_tolerated
 
     def _refuse_variable(self, name: str, caller: FrameType | None) -> None:
+        self._missed_variables.add(name)
         if not (_is_user_frame(caller) and self._tolerate_lookup()):
             self._refuse_analysis(
                 f"the environment variable {name} is set on the client, but the query does not declare it. Pass "

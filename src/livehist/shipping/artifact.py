@@ -1,5 +1,7 @@
 """The stored form of an analysis."""
 
+from typing import NamedTuple
+
 from msgspec import Struct
 
 ANALYSIS_FORMAT_VERSION = 3
@@ -7,6 +9,13 @@ ANALYSIS_FORMAT_VERSION = 3
 # Both lack the fields that have defaults.
 READABLE_FORMAT_VERSIONS = (1, 2, 3)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
+
+
+class ValueSummary(NamedTuple):
+    """From `value_summaries`. `means` has a mean and its tolerance for each block of floats that `digest` omits."""
+
+    digest: bytes
+    means: bytes
 
 
 class ExpectedVariable(Struct, frozen=True, array_like=True):
@@ -20,6 +29,7 @@ class ExpectedVariable(Struct, frozen=True, array_like=True):
     path: str
     digest: bytes
     structure_digest: bytes
+    summary: ValueSummary
     has_value: bool
     is_named: bool
     library_name: str | None
@@ -52,7 +62,7 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     `source_lines` has, by file name and line number, the source of the code that is pickled by value.
     `assigned_constants` has, by module and name, the literals that the client assigned in modules, and
     `pandas_options` those of its calls of `pandas.set_option`. With `has_cache_entries`, `pickled_analysis` continues
-    with a second pickle: a list of `ClientCache`.
+    with a second pickle: a list of `ClientCache`. `explicit_names` is from `list_explicit_names`.
     """
 
     pickled_analysis: bytes
@@ -61,3 +71,4 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     expected_import: ExpectedImport = ExpectedImport()
     has_cache_entries: bool = False
     pandas_options: dict[str, str] = {}
+    explicit_names: list[str] = []

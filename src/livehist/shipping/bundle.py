@@ -18,9 +18,9 @@ from livehist.shipping.aliases import build_view_reductions
 from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
-from livehist.shipping.client_caches import ClientCache, find_client_caches
+from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
-from livehist.shipping.library_settings import add_library_settings, list_pandas_options
+from livehist.shipping.library_settings import add_library_settings, list_explicit_names, list_pandas_options
 from livehist.shipping.local_modules import get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
@@ -80,8 +80,11 @@ def build_bundle(
             break
         pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
     directories = list_client_directories(bundle_files)
-    if caches := find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides)):
-        pickled_analysis = _pickle_analysis(shipped_analysis, caches)[1]
+    caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
+    strings = pickler.strings | changes.absolute_paths
+    if caches:
+        cache_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
+        strings |= cache_pickler.strings
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
@@ -91,18 +94,19 @@ def build_bundle(
         replace(changes.expected_import, directories=sorted(map(os.fsencode, directories))),
         bool(caches),
         list_pandas_options(collector.list_libraries()),
+        list_explicit_names(pickler.strings),
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
-    strings = [text.encode(errors="replace") for text in pickler.strings]
+    encoded_strings = [text.encode(errors="replace") for text in strings]
     query_environment = QueryEnvironment(
         variables,
         sorted(map(os.fsencode, withheld_names)),
         sorted(sources.keys() & sys.modules.keys()),
         list_withheld_paths(paths, [pickled_analysis, *sources.values()]),
         os.getcwdb(),
-        list_client_paths([*(text for text in strings if text.startswith(b"/")), *texts]),
-        list_home_paths([*strings, *texts]),
+        list_client_paths([*(text for text in encoded_strings if text.startswith(b"/")), *texts]),
+        list_home_paths([*encoded_strings, *texts]),
         list_ambiguous_paths(paths, collector.paths, contents),
         list_installed_packages(),
         b"" if "TZ" in environment else read_time_zone(),
@@ -114,7 +118,7 @@ def build_bundle(
 
 
 def _pickle_analysis(
-    analysis: Callable[..., Any], caches: list[ClientCache] | None = None
+    analysis: Callable[..., Any], caches: list[ClientCache] | None = None, omissions: Reductions | None = None
 ) -> tuple[AnalysisPickler, bytes]:
     """`caches` become a second pickle, which shares its objects with the first."""
 
@@ -123,15 +127,15 @@ def _pickle_analysis(
         return pickler.dump_bytes(caches) if caches else content
 
     try:
-        content = dump_analysis(pickler := AnalysisPickler())
+        content = dump_analysis(pickler := AnalysisPickler(omissions))
         evaluated_names: set[str] = set()
         while new_names := _find_evaluated_names(pickler) - evaluated_names:
             evaluated_names |= new_names
-            content = dump_analysis(pickler := AnalysisPickler(evaluated_names=evaluated_names))
+            content = dump_analysis(pickler := AnalysisPickler(omissions, evaluated_names))
         if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
             analysis = AnalysisWithFilledHistograms(analysis, histograms)
         if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
-            content = dump_analysis(AnalysisPickler(reductions, evaluated_names))
+            content = dump_analysis(AnalysisPickler(reductions | (omissions or {}), evaluated_names))
         return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
@@ -143,8 +147,8 @@ def _find_evaluated_names(pickler: AnalysisPickler) -> set[str]:
     for function in pickler.functions:
         if used_names := EVALUATION_NAMES.intersection(list_code_names(function.__code__)) - {"evaluate"}:
             codes = [code for item in pickler.functions for code in iter_code_objects(item.__code__)]
-            local_names = {name for code in codes for name in code.co_varnames}
-            texts = pickler.strings.difference(*(code.co_names for code in codes))
+            local_names = {name for code in iter_code_objects(function.__code__) for name in code.co_varnames}
+            texts = pickler.strings.difference(*(code.co_names + code.co_varnames for code in codes))
             pattern = r"(?<=@)\w+" if used_names == {"query"} else r"(?<![\w.])(?!__)\w+"
             words = {word for text in texts for word in re.findall(pattern, text)} - local_names
             names.update(

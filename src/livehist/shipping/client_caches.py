@@ -1,11 +1,15 @@
 """The entries of the client's `functools.cache` and `lru_cache` functions, which a new call may not reproduce."""
 
+import gc
 import os
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
+from dataclasses import dataclass
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.aliases import AliasFinder, list_reachable_objects
+from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, list_reachable_objects
+from livehist.shipping.artifact import ValueSummary
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
 from livehist.shipping.expected_import import (
     MAX_TOTAL_VALUE_BYTES,
@@ -16,22 +20,33 @@ from livehist.shipping.expected_import import (
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_importable
-from livehist.shipping.value_digests import compute_digest, compute_structure_digest
+from livehist.shipping.value_digests import compute_digest
+from livehist.shipping.value_summaries import summarize_value
 
+Reductions = dict[int, tuple[Any, ...]]  # By ID.
+
+_MAX_PART_BYTES = 64 << 10
 MAX_ENTRY_COUNT = 1000  # Per function. A larger cache is a memo of a computation, not a configuration.
 
 
 class ClientResult(NamedTuple):
     """`values` holds the result if it could be shipped. With `is_linked`, it shares objects with other shipped state.
 
-    Without `values`, an executor's result must have `structure_digest` or, if that is None, `digest`.
-    Stored queries refer to this class, `Call`, `ClientCache` and the functions of `_Reference` by their names.
+    Without `values`, an executor's result must have `summary` or, if that is None, `digest`.
+    Stored queries refer to `Call`, and to this module's classes and `_find_cached_function`, by their names.
     """
 
     digest: bytes
-    structure_digest: bytes | None
+    summary: ValueSummary | None
     values: tuple[Any, ...]
     is_linked: bool
+
+
+@dataclass(frozen=True)
+class OmittedValue:
+    """Stands for a part of a result that is large or cannot be pickled. An executor's own part must have `summary`."""
+
+    summary: ValueSummary
 
 
 class ClientCache(NamedTuple):
@@ -97,11 +112,25 @@ def _translate_call(call: Call, pickler: AnalysisPickler, variable_by_id: Mappin
     return call if _pickle_value(call, MAX_VALUE_BYTES) else None
 
 
-def _pickle_value(value: Any, max_bytes: int) -> bytes:
+def _pickle_value(value: Any, max_bytes: int, reductions: Reductions | None = None) -> bytes:
     try:
-        return AnalysisPickler(max_bytes=max_bytes).dump_bytes(value)
+        return AnalysisPickler(reductions, max_bytes=max_bytes).dump_bytes(value)
     except Exception:
         return b""
+
+
+def _list_large_parts(result: Any, package_names: Collection[str]) -> list[Any]:
+    """Return the objects of installed packages in `result` that are large or cannot be pickled."""
+    parts, level, visited_ids = [], [result], set[int]()
+    while level := [item for item in level if type(item) not in SCALAR_TYPES and id(item) not in visited_ids]:
+        visited_ids.update(map(id, level))
+        items, level = level, []
+        for item in items:
+            if isinstance(item, dict | list | tuple) or get_library_name(type(item)) in (*package_names, "__main__"):
+                level += gc.get_referents(item)
+            elif not isinstance(item, type | FunctionType | ModuleType | set | frozenset):
+                parts += [] if _pickle_value(item, _MAX_PART_BYTES) else [item]
+    return parts
 
 
 def find_client_caches(
@@ -110,14 +139,14 @@ def find_client_caches(
     directories: Collection[str],
     secrets: Collection[bytes],
     has_overrides: bool,
-) -> list[ClientCache]:
-    """Describe the results that the analysis in `pickler` would get from this process's caches.
+) -> tuple[list[ClientCache], Reductions]:
+    """Describe the results that the analysis in `pickler` would get from this process's caches, and how to pickle them.
 
     With `has_overrides`, the query declares other variables than this process has, so no result replaces another.
     """
     package_names = list_package_names(module_names := changes.expected_import.module_names)
     if not (functions := list(_iter_functions(pickler, changes, package_names))):
-        return []
+        return [], {}
     variable_by_id = {id(value): variable for variable, value in changes.used_values.items()}
     imported_values = [
         value
@@ -132,18 +161,30 @@ def find_client_caches(
         if id(result) not in imported_ids  # Otherwise it is compared as a variable.
         if (shipped_call := _translate_call(call, pickler, variable_by_id)) is not None
     ]
-    private_texts, free_bytes = (
-        [*secrets, *(os.fsencode(item) for item in directories if item != "/")],
-        MAX_TOTAL_VALUE_BYTES,
-    )
+    free_bytes, secrets = MAX_TOTAL_VALUE_BYTES, [text for text in secrets if not os.path.isdir(text)]
     shipped_parts: dict[int, list[Any]] = {}
+    omissions: dict[int, Reductions] = {}
     for position, (_, _, result) in enumerate(entries):
         is_pickled = id(result) in pickler.objects
         content = b"" if is_pickled else _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes))
-        if is_pickled or (content and not any(text in content for text in private_texts)):
+        if not (is_pickled or content):
+            omissions[position] = {
+                id(part): (OmittedValue, (summarize_value(part, directories, package_names),))
+                for part in _list_large_parts(result, package_names)
+            }
+            content = _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position])
+        if is_pickled or (content and not any(text in content for text in secrets)):
             free_bytes -= len(content)
-            parts = [part for part in list_reachable_objects(result) if id(part) not in imported_ids]
+            has_paths = any(
+                os.fsencode(item) in content for item in directories if item != "/"
+            )  # The call gives its own.
+            parts = (
+                [] if has_paths else [part for part in list_reachable_objects(result) if id(part) not in imported_ids]
+            )
             shipped_parts[position] = AliasFinder(parts, [*module_names, "__main__"]).list_objects()
+            shipped_parts[position] = (
+                [] if position in omissions else shipped_parts[position]
+            )  # Only a call completes it.
     owner_counts = Counter(id(part) for parts in shipped_parts.values() for part in parts)
     caches = [ClientCache(reference, []) for _, reference in functions]
     for position, (index, call, result) in enumerate(entries):
@@ -151,9 +192,11 @@ def find_client_caches(
         is_linked = any(id(part) in pickler.objects or owner_counts[id(part)] > 1 for part in parts)
         description = ClientResult(
             compute_digest([result], directories),
-            None if has_overrides else compute_structure_digest(result, directories, package_names),
+            None if has_overrides else summarize_value(result, directories, package_names),
             (result,) if is_linked or (position in shipped_parts and not has_overrides) else (),
             is_linked,
         )
         caches[index].results.append((call, description))
-    return [cache for cache in caches if cache.results]
+    kept_ids = pickler.objects.keys() | owner_counts.keys()
+    reductions = {key: item for items in omissions.values() for key, item in items.items() if key not in kept_ids}
+    return [cache for cache in caches if cache.results], reductions

@@ -16,6 +16,7 @@ from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import AnalysisPickler, is_importable
 from livehist.shipping.reference_import import Comparison
 from livehist.shipping.value_digests import compute_digest, compute_structure_digest
+from livehist.shipping.value_summaries import summarize_value
 
 # Of the values that are sent only in case an executor computes others.
 MAX_VALUE_BYTES = 1 << 20
@@ -87,13 +88,14 @@ def _build_cache_key(comparison: Comparison, candidates: list[Candidate], direct
 @cached(LRUCache(16), key=_build_cache_key, lock=threading.Lock())
 def _describe_variables(
     comparison: Comparison, candidates: list[Candidate], directories: Collection[str]
-) -> tuple[list[ExpectedVariable], bytes]:
+) -> tuple[list[ExpectedVariable], bytes, frozenset[str]]:
     values, package_names = _select_values(comparison, candidates), list_package_names(comparison.module_names)
     variables = [
         ExpectedVariable(
             *variable,
             b"" if variable in comparison.library_variables else digest,
             compute_structure_digest(value, directories, package_names),
+            summarize_value(value, directories, package_names),
             variable in values,
             is_named,
             get_library_name(value) if variable in comparison.library_variables else None,
@@ -103,16 +105,17 @@ def _describe_variables(
     content = (pickler := _ModuleValuePickler()).dump_bytes(values)
     if reductions := build_view_reductions(pickler.objects.values()):
         content = _ModuleValuePickler(reductions).dump_bytes(values)
-    return variables, content
+    return variables, content, frozenset(text for text in pickler.strings if text.startswith("/"))
 
 
 def build_expected_import(
     comparison: Comparison, candidates: list[Candidate], directories: Collection[str]
-) -> ExpectedImport:
-    variables, pickled_values = _describe_variables(comparison, candidates, directories)
+) -> tuple[ExpectedImport, frozenset[str]]:
+    """Also return the absolute paths in its values."""
+    variables, pickled_values, paths = _describe_variables(comparison, candidates, directories)
     defaulted_names = [
         os.fsencode(name)
         for name, digest in sorted(comparison.environment.items())
         if digest != compute_digest(os.environ.get(name), directories)
     ]
-    return ExpectedImport(comparison.module_names, [], variables, pickled_values, defaulted_names)
+    return ExpectedImport(comparison.module_names, [], variables, pickled_values, defaulted_names), paths

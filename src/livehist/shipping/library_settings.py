@@ -5,6 +5,7 @@ import functools
 import linecache
 import os
 import sys
+import threading
 from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from inspect import getattr_static
@@ -22,6 +23,7 @@ _MODIFYING_METHODS = frozenset(
     {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
 )
 _MAGIC_FUNCTIONS = ("run_cell_magic", "run_line_magic")
+_PARSER_LOCK = threading.Lock()  # In Python 3.11, two threads that build syntax trees at once can raise `SystemError`.
 
 
 class _Target(NamedTuple):
@@ -33,11 +35,17 @@ class _Target(NamedTuple):
 
 
 class _Statements(NamedTuple):
-    """What a source assigns, the dotted names that its imports bind, and the arguments of its `%run` commands."""
+    """What a source assigns, the dotted names that its imports bind, and the arguments of its `%run` commands.
+
+    `explicit_names` are the names and attributes to which its top level assigns other than None, False or zero.
+    `aliases` are the dotted names that it assigns to plain ones.
+    """
 
     targets: list[_Target]
     imports: dict[str, tuple[str, ...]]
     script_paths: list[str]
+    explicit_names: set[str]
+    aliases: dict[str, tuple[str, ...]]
 
 
 def _parse_target(node: ast.expr, is_container: bool = False, keys: tuple[Any, ...] = ()) -> _Target | None:
@@ -53,27 +61,59 @@ def _parse_target(node: ast.expr, is_container: bool = False, keys: tuple[Any, .
     return None
 
 
+def _list_updated_keys(call: ast.Call) -> list[Any]:
+    """Return the keys that a call of `update` sets, or none unless it spells out all of them."""
+    keys: list[Any] = []
+    for argument in call.args:
+        keys += [key.value if isinstance(key, ast.Constant) else None for key in getattr(argument, "keys", [None])]
+    keys += [keyword.arg for keyword in call.keywords]
+    return [] if None in keys else keys
+
+
+def _iter_explicit_names(parent: ast.AST) -> Iterator[str]:
+    for node in ast.iter_child_nodes(parent):
+        if isinstance(node, ast.Assign | ast.AnnAssign):
+            if node.value is None or (isinstance(node.value, ast.Constant) and not node.value.value):
+                continue
+            for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+                for item in getattr(target, "elts", [target]):
+                    yield getattr(item, "id", None) or getattr(item, "attr", "")
+        elif not isinstance(node, ast.AsyncFunctionDef | ast.ClassDef | ast.FunctionDef | ast.expr):
+            yield from _iter_explicit_names(node)
+
+
 @functools.lru_cache(maxsize=4096)
 def _parse_statements(source: str) -> _Statements:
-    statements, targets = _Statements([], {}, []), []
+    statements, targets = _Statements([], {}, [], set(), {}), []
     try:
-        tree = ast.parse(source)
+        with _PARSER_LOCK:
+            tree = ast.parse(source)
     except (SyntaxError, ValueError):  # It has not run.
         return statements
+    statements.explicit_names.update(_iter_explicit_names(tree))
     for node in ast.walk(tree):
         match node:
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store() | ast.Del()):
                 targets.append(_parse_target(node))
+            case ast.Assign(targets=[ast.Name(id=name)], value=ast.Attribute() as value):
+                if (original := _parse_target(value)) is not None and not original.is_container:
+                    statements.aliases[name] = original.names
+            case ast.Call(func=ast.Attribute(value=owner, attr="update")) if keys := _list_updated_keys(node):
+                targets += [_parse_target(owner, True, (key,)) for key in keys]
             case ast.Call(func=ast.Attribute(value=owner, attr=method)) if method in _MODIFYING_METHODS:
                 targets.append(_parse_target(owner, is_container=True))
             case ast.Call(func=ast.Name(id="setattr"), args=[owner, ast.Constant(value=str(name)), _]):
                 targets.append(_parse_target(ast.Attribute(owner, name)))
             case ast.Call(func=ast.Attribute(attr=function), args=arguments) if function in _MAGIC_FUNCTIONS:
+                if len(arguments) < 2:  # IPython's own calls have no keywords.
+                    continue
                 magic_name, *texts = (str(getattr(argument, "value", "")) for argument in arguments)
                 statements.script_paths.extend(texts[0].split() if magic_name == "run" else ())
                 for nested in map(_parse_statements, map(str.strip, texts)):
                     targets += nested.targets
+                    statements.explicit_names.update(nested.explicit_names)
                     statements.imports.update(nested.imports)
+                    statements.aliases.update(nested.aliases)
             case ast.Import(names=aliases):
                 for alias in aliases:
                     names = tuple(alias.name.split("."))
@@ -111,7 +151,14 @@ def _iter_assignments() -> Iterator[tuple[Variable, Any, _Target]]:
     namespace = vars(sys.modules["__main__"])
     all_statements = list(_iter_statements(namespace))
     imports = {name: names for statements in all_statements for name, names in statements.imports.items()}
-    for target in (target for statements in all_statements for target in statements.targets):
+    aliases = {name: names for statements in all_statements for name, names in statements.aliases.items()}
+    targets = [target for statements in all_statements for target in statements.targets]
+    targets += [
+        target._replace(names=aliases[target.names[0]] + target.names[1:])
+        for target in targets
+        if target.names[0] in aliases
+    ]
+    for target in targets:
         root_name, *names = target.names
         with suppress(AttributeError, KeyError):
             variable, value = (
@@ -127,7 +174,7 @@ def _iter_assignments() -> Iterator[tuple[Variable, Any, _Target]]:
 
 
 def _is_literal(value: Any) -> bool:
-    with suppress(SyntaxError, ValueError):
+    with suppress(SyntaxError, ValueError), _PARSER_LOCK:
         return type(literal := ast.literal_eval(repr(value))) is type(value) and bool(literal == value)
     return False
 
@@ -165,3 +212,11 @@ def list_pandas_options(libraries: Container[str]) -> dict[str, str]:
     ignored_prefixes = ("plotting.",) if "pandas" in libraries else ("display.", "plotting.", "styler.")
     options = get_changed_options().items()
     return {key: repr(value) for key, value in options if _is_literal(value) and not key.startswith(ignored_prefixes)}
+
+
+def list_explicit_names(shipped_names: Container[str]) -> list[str]:
+    """Return those of `shipped_names` that the script or notebook sets itself, as opposed to a trial call."""
+    all_statements = _iter_statements(vars(sys.modules["__main__"]))
+    return sorted(
+        {name for statements in all_statements for name in statements.explicit_names if name in shipped_names}
+    )

@@ -48,9 +48,9 @@ def _list_instructions(code: CodeType) -> list[tuple[str, int]]:
     return instructions
 
 
-def iter_imports(outer_code: CodeType, package: str | None) -> Iterator[str]:
-    """Yield each absolute name that an import statement in `outer_code`, at any depth, might load as a module."""
-    for code in iter_code_objects(outer_code):
+def iter_imports(outer_code: CodeType, package: str | None, is_recursive: bool = True) -> Iterator[str]:
+    """Yield each absolute name that an import statement in `outer_code`, or nested code, might load as a module."""
+    for code in iter_code_objects(outer_code) if is_recursive else [outer_code]:
         instructions = _list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
         for index, (opname, argument) in enumerate(instructions):
             if opname == "IMPORT_NAME":
@@ -62,18 +62,18 @@ def iter_imports(outer_code: CodeType, package: str | None) -> Iterator[str]:
 
 
 @functools.lru_cache(maxsize=4096)
-def _analyze_source(source: bytes, package: str) -> tuple[list[str], frozenset[str]]:
-    """Return the imports of a module, and the names that its top level reads."""
+def _analyze_source(source: bytes, package: str) -> tuple[list[str], list[str], frozenset[str]]:
+    """Return the imports of a module, those of its top level, and the names that its top level reads."""
     try:
         code = compile(source, package, "exec", dont_inherit=True)
     except (SyntaxError, ValueError):
-        return [], frozenset()  # The executor reports the error if the analysis imports this file.
+        return [], [], frozenset()  # The executor reports the error if the analysis imports this file.
     instructions = _list_instructions(code)
     unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
     unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
     unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}
     read_names = frozenset(name for index, name in enumerate(code.co_names) if index not in unread)
-    return list(iter_imports(code, package)), read_names
+    return list(iter_imports(code, package)), list(iter_imports(code, package, is_recursive=False)), read_names
 
 
 def get_module_name(relative_path: str) -> str:
@@ -110,6 +110,7 @@ class ModuleCollector:
         self.names_read_at_import: set[str] = set()
         self._installed_names: set[str] = set()
         self._imports_by_module: dict[str, list[str]] = {}
+        self._top_level_imports: dict[str, list[str]] = {}
         self._path_by_module: dict[str, Path] = {}
         self._visited_names = {"__main__"}
         self._pending_names: list[str] = []
@@ -142,6 +143,20 @@ class ModuleCollector:
         """Return the file of each shipped module among `module_names` and what they may import."""
         names = self.list_reachable_names(module_names)
         return {name: path for name, path in self._path_by_module.items() if name in names}
+
+    def sort_cycles(self, module_names: list[str]) -> list[str]:
+        """`module_names` are in the order in which their imports ended. Put the first to start in each cycle first.
+
+        A module that ended before one that its top level imports has run inside the import of that one.
+        """
+        index_by_name, ordered_names = {name: index for index, name in enumerate(module_names)}, dict[str, None]()
+        for name in module_names:
+            imported_names = [name]
+            for member in imported_names:  # Grows by what they import.
+                imports = dict.fromkeys(self._top_level_imports.get(member, ()))
+                imported_names += [item for item in imports if item in index_by_name and item not in imported_names]
+            ordered_names |= dict.fromkeys([max(imported_names, key=index_by_name.__getitem__), name])
+        return list(ordered_names)
 
     def list_libraries(self) -> list[str]:
         return sorted(self.list_reachable_names(self.root_names) & self._installed_names)
@@ -199,10 +214,11 @@ class ModuleCollector:
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
             package = relative_path.rpartition("/")[0].replace("/", ".")
-            imports, read_names = _analyze_source(path.read_bytes(), package)
+            imports, top_level_imports, read_names = _analyze_source(path.read_bytes(), package)
             self.names_read_at_import |= read_names
             name = get_module_name(relative_path)
             self._imports_by_module[name], self._path_by_module[name] = imports, path.absolute()
+            self._top_level_imports[name] = top_level_imports
             self._pending_names += imports
         paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
         paths[relative_path] = path.absolute()

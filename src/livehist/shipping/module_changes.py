@@ -52,6 +52,7 @@ class ModuleChanges(NamedTuple):
     detached: dict[Variable, list[Any]]
     used_values: Mapping[Variable, Any] = {}
     expected_import: ExpectedImport = ExpectedImport()
+    absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -170,13 +171,14 @@ def list_secrets(withheld_names: Collection[str]) -> list[bytes]:
 
 
 def _find_variables(
-    pickler: AnalysisPickler, shipped_names: Collection[str]
+    pickler: AnalysisPickler, collector: ModuleCollector, shipped_names: Collection[str]
 ) -> tuple[list[str], dict[Variable, Any], set[str]]:
     """Return those of `shipped_names` that this process has imported, their variables, and the names in use."""
     names = [name for name in list(sys.modules) if name in shipped_names and not is_loaded_specially(name)]
-    values = dict(item for name in sort_by_import(names) for item in iter_variables(name))
+    names = sort_by_import(collector.sort_cycles(names))
+    values = dict(item for name in names for item in iter_variables(name))
     code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
-    return sort_by_import(names), values, find_used_names([*pickler.global_names, *code_names], values)
+    return names, values, find_used_names([*pickler.global_names, *code_names], values)
 
 
 def find_module_changes(
@@ -187,12 +189,14 @@ def find_module_changes(
     `overrides` are the declared environment variables that differ from this process's. Executors import with them.
     """
     collector = files.collector
-    module_names, values, used_names = _find_variables(pickler, collector.find_module_paths(collector.root_names))
+    module_names, values, used_names = _find_variables(
+        pickler, collector, collector.find_module_paths(collector.root_names)
+    )
     compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
     if not _DISCOVERY_NAMES.isdisjoint(compared_names):
         all_names = {get_module_name(path) for path in collector.paths if path.endswith(".py")}
         all_names = {name for name in all_names if name in module_names or not is_being_imported(name)}
-        module_names, values, used_names = _find_variables(pickler, all_names)
+        module_names, values, used_names = _find_variables(pickler, collector, all_names)
         compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
     if not module_names:
         return ModuleChanges({}, {}, [], [], {})
@@ -228,7 +232,9 @@ def find_module_changes(
         if variable not in changes.values
         and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
     ]
+    expected_import, absolute_paths = build_expected_import(comparison, candidates, list_client_directories(files))
     return changes._replace(
         used_values={variable: value for variable, value in values.items() if variable.global_name in used_names},
-        expected_import=build_expected_import(comparison, candidates, list_client_directories(files)),
+        expected_import=expected_import,
+        absolute_paths=absolute_paths,
     )

@@ -130,7 +130,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         return digests[variable] != variable.compute_digest(value, [directory, *request.directories])
 
     for name in request.module_names:
-        with suppress(Exception):  # The analysis may never import it.
+        with suppress(Exception, SystemExit):  # The analysis may never import it.
             importlib.import_module(name)
             for variable, value in iter_variables(name):
                 is_assignable = request.constants is None or variable in request.constants

@@ -24,6 +24,9 @@ _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 MAX_DEPTH = 200
 _CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
 _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
+_MIN_ROUNDED_ARRAY_SIZE = 16  # A table may have more small arrays than their summaries should be sent for.
+_PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
+_DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pandas"})
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
 
 
@@ -124,7 +127,9 @@ def _list_parts(value: Any) -> Sequence[Any]:
     return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5])]
 
 
-def _list_structure_parts(package_names: Collection[str], value: Any) -> Sequence[Any] | None:
+def _list_structure_parts(
+    package_names: Collection[str], float_arrays: list[Any] | None, value: Any
+) -> Sequence[Any] | None:
     """Like `_list_parts`, but return None for what can differ with the machine or with livehist's patches."""
 
     def is_shipped(item: Any) -> bool:
@@ -135,11 +140,19 @@ def _list_structure_parts(package_names: Collection[str], value: Any) -> Sequenc
     if isinstance(value, list | tuple | deque):
         return list(value)
     if isinstance(value, np.ndarray):
-        return [value.dtype.str, value.shape, value.tobytes() if value.dtype.kind in "biuSU" else None]
+        if float_arrays is not None and value.dtype.kind == "f" and value.size >= _MIN_ROUNDED_ARRAY_SIZE:
+            float_arrays.append(np.asarray(value))
+            return [value.dtype.str, value.shape]
+        is_hashed = value.dtype.kind in "biuSU" or (float_arrays is not None and value.dtype.kind in "fc")
+        return [value.dtype.str, value.shape, value.tobytes() if is_hashed else None]
+    if float_arrays is not None and type(value).__module__.partition(".")[0] in _DATA_PACKAGES and not callable(value):
+        return _list_parts(value)
     if isinstance(value, CellType | ModuleType | PurePath):
         return _list_parts(value)
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
-        return [value.__wrapped__] if is_shipped(value.__wrapped__) else None
+        wrapped = value.__wrapped__  # Its defaults are no variables of their own.
+        defaults = [getattr(wrapped, name, None) for name in ("__defaults__", "__kwdefaults__")]
+        return [wrapped, *defaults] if is_shipped(wrapped) else None
     if isinstance(value, type | FunctionType):
         closure = value.__closure__ if isinstance(value, FunctionType) else None
         return [value.__module__, value.__qualname__, closure] if is_shipped(value) else None
@@ -176,8 +189,13 @@ def _sort_prefixes(directories: tuple[str, ...]) -> tuple[str, ...]:
     return tuple(sorted(filter(None, (directory.rstrip("/") for directory in directories)), key=len, reverse=True))
 
 
-def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: tuple[type, ...] = ()) -> bytes:
-    """Hash the content of `value`, except for `directories` in strings and the state of `ignored_types`."""
+def compute_digest(
+    value: Any, directories: Iterable[str] = (), ignored_types: tuple[type, ...] = (), floats: list[Any] | None = None
+) -> bytes:
+    """Hash the content of `value`, except for `directories` in strings, and the state of `ignored_types`.
+
+    With `floats`, each float and array of floats is appended to that list instead.
+    """
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
         return _compute_function_digest(tuple(_list_function_parts(value)), prefixes)
@@ -185,6 +203,12 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     def list_parts(item: Any) -> Sequence[Any]:
         if isinstance(item, ignored_types):
             return []
+        if floats is not None and isinstance(item, np.ndarray | np.floating) and item.dtype.kind == "f":
+            floats.append(item)
+            return [item.dtype.str, item.shape]
+        if floats is not None and type(item) in (list, tuple):
+            floats.extend(part for part in item if type(part) is float)
+            return [0.0 if type(part) is float else part for part in item]
         try:
             return [_compute_code_digest(item, prefixes)] if type(item) is CodeType else _list_parts(item)
         except Exception:  # An extension type that cannot be pickled shows only its `repr`.
@@ -193,20 +217,30 @@ def compute_digest(value: Any, directories: Iterable[str] = (), ignored_types: t
     return _hash_parts(_list_definition_parts(value) or value, prefixes, list_parts, _NUMBER_TYPES)
 
 
-def compute_structure_digest(value: Any, directories: Iterable[str], package_names: Collection[str]) -> bytes:
-    """Hash what equal imports agree on between machines: no floats, and no objects of other than `package_names`."""
+def compute_structure_digest(
+    value: Any, directories: Iterable[str], package_names: Collection[str], float_arrays: list[Any] | None = None
+) -> bytes:
+    """Hash what equal imports agree on between machines: no floats, and no objects of other than `package_names`.
+
+    With `float_arrays`, include floats, and the arrays, tables and histograms of the common libraries. Only arrays of
+    many floats are appended to that list instead.
+    """
 
     def list_parts(item: Any) -> Sequence[Any] | None:
         try:
-            return _list_structure_parts(package_names, item)
+            return _list_structure_parts(package_names, float_arrays, item)
         except Exception:
             return None
 
-    return _hash_parts(value, _sort_prefixes(tuple(directories)), list_parts, _NUMBER_TYPES - {float, complex})
+    number_types = _NUMBER_TYPES - {float, complex} if float_arrays is None else _NUMBER_TYPES
+    return _hash_parts(value, _sort_prefixes(tuple(directories)), list_parts, number_types)
 
 
 def _remove_directories(text: str, prefixes: tuple[str, ...]) -> str:
-    return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text) if "/" in text else text
+    if "/" not in text:
+        return text
+    text = _PACKAGE_DIRECTORY.sub("\x01", text) if prefixes and "-packages" in text else text
+    return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text)
 
 
 def _hash_parts(
