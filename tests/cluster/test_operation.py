@@ -143,9 +143,9 @@ def test_usage_and_query_list_name_the_owner(data_directory):
     with livehist.LocalCluster({"cern": data_directory}) as cluster:
         admin, client, other_client = map(cluster.connect, ("admin", "user_a", "user_b"))
         admin.register_dataset("sample", "events.root")
+        info = other_client.submit(build_analysis(0), "sample").result(TIMEOUT).info  # It stores the shared modules.
         for _ in range(66):
             client.submit(build_analysis(0.5), "sample", chunk_size=1)
-        info = other_client.submit(build_analysis(0), "sample").result(TIMEOUT).info
         (usage,) = other_client.get_cluster_usage()
         assert usage.stored_byte_count == info.stored_byte_count and usage.slot_seconds > 0
         (row,) = (line for line in run_command(cluster, "cluster", "usage").splitlines() if "user_a" in line)

@@ -107,3 +107,10 @@ def test_run_local_keeps_the_earlier_skim_if_no_type_holds_all_values(write_skim
     with pytest.raises(livehist.QueryFailedError, match=r"one schema.*'value' has the types"):
         write_skim(lambda events: {"value": [0.5 if events.event[0] else 2**60 + 1]}, "ttree")
     assert read_skim(paths) == {"value": list(range(EVENT_COUNT))}
+
+
+def test_signed_and_unsigned_integers_stay_integers(write_skim):
+    def build_rows(events):
+        return {"id": np.full(len(events), 2**60 + 1, np.uint64 if events.event[0] else np.int64)}
+
+    assert read_skim(write_skim(build_rows, "ttree")) == {"id": EVENT_COUNT * [2**60 + 1]}

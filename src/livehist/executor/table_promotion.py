@@ -10,9 +10,18 @@ from livehist.errors import OutputError
 from livehist.executor.row_tables import Table
 
 
+def _keep_integers(arrays: list[ak.Array]) -> list[ak.Array]:
+    """numpy's common type of uint64 and a signed integer is float64."""
+    dtypes = {dtype for array in arrays if not array.fields for dtype in array.layout.form.column_types()}
+    kinds = {dtype.kind for dtype in dtypes if isinstance(dtype, np.dtype)}
+    if np.dtype(np.uint64) in dtypes and "i" in kinds and "f" not in kinds:
+        return [ak.values_astype(array, np.int64) for array in arrays]
+    return arrays
+
+
 def _concatenate_arrays(name: str, arrays: list[ak.Array]) -> ak.Array:
     """The result has the common type of `arrays`. Raise if that does not hold all of their values exactly."""
-    result, start = ak.to_packed(ak.concatenate(arrays)), 0
+    result, start = ak.to_packed(ak.concatenate(_keep_integers(arrays))), 0
     for array in arrays:
         if len(array) and array.type.content != result.type.content:
             values = ak.nan_to_none(array), ak.nan_to_none(result[start : start + len(array)])

@@ -26,8 +26,8 @@ def _compute_timeout(message: StoreRequest | RelayCall) -> float:
     match message:
         case RelayCall(_, request):
             return _compute_timeout(request)
-        case CopyFile(file):
-            return OPERATION_TIMEOUT + file.size / MIN_COPY_BYTES_PER_SECOND
+        case CopyFile(file, concurrency=concurrency):
+            return OPERATION_TIMEOUT + concurrency * file.size / MIN_COPY_BYTES_PER_SECOND
         case VerifyStoredFiles(files):
             return OPERATION_TIMEOUT + sum(file.size for file in files) / MIN_COPY_BYTES_PER_SECOND
         case CombineParts(job) | RecomputeChunk(job):

@@ -25,12 +25,13 @@ class RootServers(Message):
 class CopyFile(Message):
     """Fetch `file` from its first replica, which `address` serves, and make it durable. `user` owns it.
 
-    It replaces a corrupt copy.
+    It replaces a corrupt copy. Up to `concurrency` such copies share their link.
     """
 
     file: FileRecord
     address: str
     user: str
+    concurrency: int = 1
 
 
 class CombineParts(Message):

@@ -53,7 +53,11 @@ class SiteStores:
 
     async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str, is_urgent: bool) -> None:
         address = self._get_site(source_root).capacity.servers_by_root[source_root][0]
-        await self.call_store(target_root, CopyFile(replace(file, replicas=(source_root,)), address, user), is_urgent)
+        await self.call_store(
+            target_root,
+            CopyFile(replace(file, replicas=(source_root,)), address, user, MAX_CONCURRENT_CALLS),
+            is_urgent,
+        )
 
     def _get_site(self, root: str) -> Child:
         if (site := self._find_site(root)) is None:
