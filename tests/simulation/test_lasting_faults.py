@@ -116,6 +116,20 @@ def test_query_that_only_a_drained_worker_could_start_fails(monkeypatch):
     run_script(monkeypatch, drain_worker, unstartable_workers=["s0w0", "s0w1", "s1w0", "s1w1"])
 
 
+def test_query_that_no_worker_can_start_fails_although_one_keeps_restarting(monkeypatch):
+    async def restart_worker(script):
+        host = script.world.hosts["s0w0"]
+        for _ in range(6):
+            host.process.kill()
+            await asyncio.sleep(4)
+            script.cluster.start_host(host)
+            await asyncio.sleep(4)
+        assert await script.wait_for_status(timeout=0) is Status.FAILED
+
+    workers = ["s0w0", "s0w1", "s1w0", "s1w1"]
+    run_script(monkeypatch, restart_worker, unstartable_workers=workers, options={"unavailable_timeout": 15})
+
+
 def test_query_without_live_views_ends_as_incomplete(monkeypatch):
     async def fail_root(script):
         script.world.set_condition(("root outage", "s1-root"), FAULT_SECONDS)

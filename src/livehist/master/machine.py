@@ -200,6 +200,7 @@ class MasterMachine(Parent[ClusterJob]):
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
+            job.unstartable_since = math.inf
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
@@ -343,11 +344,12 @@ class MasterMachine(Parent[ClusterJob]):
         return job_report.backlog.startup_error if job_report and job_report.backlog else None
 
     def _fail_if_unstartable(self, job: ClusterJob, now: float) -> None:
-        """Workers that have left get `unavailable_timeout` to return, since they may be able to start the job."""
-        if not job.may_time_out(now) or now - self._workers_lost_at < job.spec.options.unavailable_timeout:
-            return
+        """Workers that have left may be able to start the job, so it waits for them, up to `unavailable_timeout`."""
         errors = [self._find_startup_error(job, name) for name in job.availability.local_by_site]
-        if errors and all(errors):
+        if not (errors and all(errors) and job.may_time_out(now)):
+            return
+        job.unstartable_since = min(job.unstartable_since, now)
+        if now - min(self._workers_lost_at, job.unstartable_since) >= job.spec.options.unavailable_timeout:
             self._end_query(EndQuery(job, Status.FAILED, f"no worker can start the analysis; {errors[0]}"))
 
     def _end_query(self, command: EndQuery) -> None:
