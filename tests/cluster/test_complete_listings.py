@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+import awkward as ak
 import pytest
 
 from livehist import LocalCluster, RegistrationError, Snapshot
@@ -86,6 +87,21 @@ def test_registration_is_repeated_in_any_order_and_working_directory(storage, cl
     monkeypatch.chdir(tmp_path)
     with pytest.raises(RegistrationError, match="disappeared"):
         client.register_dataset("repeated", patterns)
+
+
+@pytest.mark.parametrize("pattern", ["ntuples/*.root", "ntuples/a.root"])
+def test_relative_path_under_another_working_directory_replaces_a_dataset(storage, cluster, monkeypatch, pattern):
+    client = cluster.connect()
+    for version in (1, 2):
+        monkeypatch.chdir(write_events(storage / f"sites/cern/v{version}/ntuples/a.root", [version]).parents[1])
+        client.register_dataset(pattern, pattern)
+        assert [file.name for file in client.list_files(pattern)] == [f"v{version}/ntuples/a.root"]
+
+
+def test_equal_parquet_files_without_rows_are_no_copies(storage, cluster):
+    for name in "ab":
+        ak.to_parquet(ak.Array({"x": [1]})[:0], storage / f"sites/cern/{name}.root.parquet")
+    assert len(list_names(cluster.connect(), "*.parquet")) == 2
 
 
 def test_wildcard_above_the_roots_follows_links_and_refuses_other_files(storage, cluster):

@@ -34,6 +34,7 @@ from livehist.catalog.names import (
     CatalogEntry,
     EntryTable,
 )
+from livehist.catalog.repetitions import have_equal_patterns, omit_files_of_other_paths
 from livehist.catalog.root_history import POPULATED_ROOT_PREFIX, ROOTS_PER_COMMIT, RootHistory
 from livehist.catalog.scan_table import RunScan, ScanTable
 from livehist.catalog.skim_patterns import match_skim
@@ -129,15 +130,6 @@ def _decode_all_patterns(content: Buffer) -> list[FilePattern]:
 
 def _decode_patterns(content: Buffer) -> list[FilePattern]:
     return list(dict.fromkeys(_decode_all_patterns(content)))
-
-
-def _repeat_patterns(encoded_patterns: Buffer, patterns: list[FilePattern]) -> bool:
-    """Neither the order of the patterns nor the client's working directory makes them another registration."""
-    previous, current = (
-        {replace(item, local_path=None) for item in items}
-        for items in (decode(encoded_patterns, list[FilePattern]), patterns)
-    )
-    return previous == current
 
 
 class Catalog:
@@ -511,9 +503,11 @@ class Catalog:
     async def _load_previous_files(self, entry: CatalogEntry, patterns: list[FilePattern]) -> list[FileRecord]:
         """Return the files of `entry` if `patterns` repeat its registration, and otherwise none."""
         try:
-            if not await run_gil_bound(_repeat_patterns, await self._blobs.get(entry.patterns_blob), patterns):
+            previous = await run_gil_bound(decode, await self._blobs.get(entry.patterns_blob), list[FilePattern])
+            if not await run_gil_bound(have_equal_patterns, previous, patterns):
                 return []
-            return (await self.get_manifest(entry.info.manifest_blob)).files
+            files = (await self.get_manifest(entry.info.manifest_blob)).files
+            return await run_gil_bound(omit_files_of_other_paths, files, previous, patterns)
         except UnavailableError:  # Registering again is the only way to replace a lost blob.
             return []
 

@@ -2,6 +2,7 @@
 
 import glob
 import posixpath
+import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -15,6 +16,8 @@ from livehist.model.urls import strip_credentials
 
 MAX_FILE_COUNT = 1_000_000
 MAX_REPORTED_PROBLEMS = 50
+
+_ROOT_SUFFIX = re.compile(r"\.root(\.\d+)?(#\d+)?$")
 
 
 def truncate_problems(problems: list[str], limit: int) -> list[str]:
@@ -134,7 +137,7 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
         originals = originals_by_fingerprint.setdefault(file.fingerprint, [])
         if original := next((other for other in originals if _have_equal_content(file, other)), None):
             problems.append(f"{file.name} is a copy of {original.name}; set allow_duplicates to count its events twice")
-        elif file.entry_count or ".root" in posixpath.basename(file.name):  # Empty Parquet files have no UUID.
+        elif file.entry_count or _ROOT_SUFFIX.search(file.name):  # Empty Parquet files have no UUID.
             originals.append(file)
     return problems
 
