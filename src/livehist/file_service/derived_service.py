@@ -4,6 +4,8 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from livehist.errors import ReadError, UnavailableError
 from livehist.events.index.file_index import FileIndex, IndexBuilder
 from livehist.events.index.store import decode_record
@@ -90,7 +92,8 @@ class DerivedService:
         source = self._network, address, file.replicas[0], file
         encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
         # An upgrade may have outdated the index. Executors ignore an empty one, and build their own.
-        index = decode_record(encoded_index, FileIndex) or IndexBuilder().build_index(b"", tree="")
+        empty_index = replace(IndexBuilder().build_index(b"", tree=""), cluster_boundaries=file.cluster_boundaries)
+        index = decode_record(encoded_index, FileIndex) or empty_index
         upload = self._store.create_upload(user)
         for byte_range in split_blocks(file.size):
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))
