@@ -214,7 +214,7 @@ def test_drain_of_a_submaster_is_withdrawn_if_it_fails_and_else_outlasts_its_lea
 def test_copy_from_a_node_that_has_lost_its_indexes_is_verified_and_read(data_directory):
     with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
         submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
-        (file,), worker = client.list_files("skim"), cluster.get_node("worker-site-0")
+        worker = cluster.get_node("worker-site-0")
         cluster.kill_node(worker.name)
         shutil.rmtree(worker.state_directory / "derived")
         shutil.rmtree(cluster.get_node("submaster-site").state_directory / "derived/submaster-site/indexes")
