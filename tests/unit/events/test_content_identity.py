@@ -116,6 +116,23 @@ def test_glob_at_an_xrootd_proxy_is_refused(require_program):
             get_backend(proxy.url).list_directory(proxy.url, None)
 
 
+def test_file_behind_a_cache_is_not_taken_for_replaced(require_program):
+    with start_xrootd_server(require_program) as origin:
+        expected = write_values(origin.directory / "a.root", 1.0).read_bytes()
+        with start_xrootd_server(require_program) as cache:
+            cache.close()
+            cache.directory.chmod(0o777)
+            config_path = cache.directory.parent / "xrootd.cfg"
+            config_path.write_text(
+                config_path.read_text().replace(" r/o", "")
+                + f"ofs.osslib libXrdPss.so\npss.cachelib libXrdPfc.so\npss.origin {origin.url.split('/')[2]}\n"
+                + "pfc.ram 1g\npfc.diskusage 0.98 0.99\n"
+            )
+            cache.start()
+            for _ in ("cold", "warm"):
+                assert read_whole_file(f"{cache.url}a.root") == expected
+
+
 @pytest.fixture
 def server(tmp_path, monkeypatch, require_program):
     with start_https_server(tmp_path, monkeypatch, require_program) as server:

@@ -75,6 +75,12 @@ def _encode_stamp(status: Any) -> bytes:
     return b"%d %d" % (status.size, status.modtime)
 
 
+def _request_host_type(location: str) -> int:
+    protocol = _call_server(location, _open_file_system(URL(location)).protocol)
+    # XRootD clients up to 6.2.0 leave both fields in network byte order. A protocol version has 16 bits.
+    return int(socket.ntohl(protocol.hostinfo) if protocol.version > 0xFFFF else protocol.hostinfo)
+
+
 def _is_replaced(file: Any, status: Any) -> bool:
     """Return whether the data server has another file at the path of the open `file`, which has `status`."""
     url = URL(location := file.get_property("LastURL"))
@@ -82,9 +88,11 @@ def _is_replaced(file: Any, status: Any) -> bool:
         path_status = _call_server(location, _open_file_system(url).stat, url.path_with_params)
     except (ReadError, TransientError):  # The data servers of some storage systems answer only for open files.
         return False
-    if not (status.ctime and path_status.ctime):  # Such servers may not report real IDs or times either.
-        return bool(path_status.size != status.size)
-    return (path_status.id, _encode_stamp(path_status)) != (status.id, _encode_stamp(status))
+    if path_status.size != status.size:
+        return True
+    # A server without change times may not report real IDs. A cache mixes those of its origin and of its own copy.
+    has_other_id = bool(status.ctime and path_status.ctime and path_status.id != status.id)
+    return has_other_id and not _request_host_type(location) & _IS_PROXY
 
 
 class XrootdFile:
@@ -251,9 +259,7 @@ def is_file(location: str) -> bool:
 def _locate_directory(location: str, data_server_count: int | None) -> list[str]:
     """Return the URL of `location` at each data server. A redirector's own listing has at most one server's files."""
     url = URL(location)
-    protocol = call_with_retries(lambda: _call_server(location, _open_file_system(url).protocol), location)
-    # XRootD clients up to 6.2.0 leave both fields in network byte order. A protocol version has 16 bits.
-    host_type = socket.ntohl(protocol.hostinfo) if protocol.version > 0xFFFF else protocol.hostinfo
+    host_type = call_with_retries(lambda: _request_host_type(location), location)
     if host_type & _IS_PROXY and data_server_count != 1:
         raise ReadError(
             f"cannot expand a glob at {strip_credentials(location)}: it is a proxy, whose listing is incomplete if its "
