@@ -8,7 +8,7 @@ comparison with a tuple was false.
 **Cause.** `check_metadata` passed the values through MessagePack, which also turns sets, dates, enums and dataclasses
 into plain data.
 
-**Fix.** Tuples, sets, and numpy numbers and arrays are stored as tagged dicts, which the executor and the client's data
+**Fix.** Tuples, sets, dates, decimals, and numpy numbers and arrays are stored as tagged dicts, which the executor and the client's data
 set listings decode. Other types are refused. Stored metadata has no tags and reads as before. Refusing tuples too would
 have been simpler, but they are ordinary.
 

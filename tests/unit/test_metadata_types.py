@@ -2,6 +2,7 @@
 
 import collections
 import datetime
+import decimal
 import enum
 
 import numpy as np
@@ -14,6 +15,7 @@ from tests.unit.execution_fixtures import create_project  # noqa: F401
 VALUES = [
     ("e", ("m", 1)),
     {2018},
+    [datetime.date(2018, 1, 1), datetime.datetime(2018, 1, 1, 12, tzinfo=datetime.UTC), decimal.Decimal("1.10")],
     frozenset([(1, 2)]),
     np.float32(0.1),
     np.array([[1, 2]], np.uint8),
@@ -31,7 +33,6 @@ def test_values_keep_their_types(project):
 @pytest.mark.parametrize(
     "value",
     [
-        datetime.date(2018, 1, 1),
         enum.Enum("Year", "FIRST").FIRST,
         collections.namedtuple("Cut", "pt")(20),
         np.ma.masked_array([1], [True]),

@@ -1,6 +1,8 @@
 """The stored form of a data set's metadata: MessagePack's types, and a tagged dict for each value of another type."""
 
 from collections.abc import Mapping
+from datetime import date, datetime
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -8,6 +10,7 @@ import numpy as np
 _TYPE_KEY = "livehist.type"
 _PLAIN_TYPES = (type(None), bool, int, float, str, bytes)
 _COLLECTION_BY_NAME: dict[str, Any] = {"frozenset": frozenset, "set": set, "tuple": tuple}
+_PARSER_BY_NAME: dict[str, Any] = {"date": date.fromisoformat, "datetime": datetime.fromisoformat, "Decimal": Decimal}
 
 
 def encode_metadata(value: Any) -> Any:
@@ -21,6 +24,8 @@ def encode_metadata(value: Any) -> Any:
         return {_encode_key(key): encode_metadata(item) for key, item in value.items()}
     if value_type in _COLLECTION_BY_NAME.values():
         return {_TYPE_KEY: value_type.__name__, "items": list(map(encode_metadata, value))}
+    if value_type in (date, datetime, Decimal):
+        return {_TYPE_KEY: value_type.__name__, "text": str(value)}
     if value_type in (np.bool_, np.str_):
         return value.item()
     if (value_type is np.ndarray or isinstance(value, np.generic)) and value.dtype.kind in "biufU":
@@ -49,5 +54,7 @@ def decode_metadata(value: Any) -> Any:
         return {key: decode_metadata(item) for key, item in value.items()}
     if type_name in _COLLECTION_BY_NAME:
         return _COLLECTION_BY_NAME[type_name](map(decode_metadata, value["items"]))
+    if type_name in _PARSER_BY_NAME:
+        return _PARSER_BY_NAME[type_name](value["text"])
     array = np.array(value["items"], type_name)
     return array[0] if value["shape"] is None else array.reshape(value["shape"])
