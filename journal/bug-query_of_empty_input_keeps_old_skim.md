@@ -7,6 +7,6 @@
   other chunks have shown that it writes nothing. Only that call's data sets count. If it raises, and a data set of an
   earlier run would stay, the query fails. The call is not part of the plan, so no stored coverage changes. The first
   fix forced `empty_files=True`; see bug-empty_skim_fails_queries_of_other_samples.md.
-- **Cost:** An edited analysis that raises without events, and whose only input is empty, still leaves its earlier
-  output: nothing then shows that it writes one. In `run_local` that also holds for an unedited one.
+- **Cost:** If a query has no events at all and its analysis raises on the empty call, nothing shows what it writes. It then
+  fails while any data set of its user that was made from that input has rows, even if it would write none.
 - **Test:** `tests/cluster/test_skim_replacement.py`.

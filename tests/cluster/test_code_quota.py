@@ -1,9 +1,13 @@
 """Shipped files count towards the quota for as long as any query keeps them."""
 
+import time
+
 import numpy as np
+import pytest
 
 import livehist
-from tests.cluster.test_derived_data import write_tree
+from tests.cluster.test_derived_data import wait_until, write_tree
+from tests.cluster.test_query_archive import DATASETS
 
 FILE_BYTES = 1_000_000
 
@@ -21,3 +25,23 @@ def test_shipped_file_counts_once_until_its_last_query_is_deleted(tmp_path, monk
             query.delete()
             file_counts.append(client.get_cluster_usage()[0].stored_byte_count // FILE_BYTES)
         assert file_counts == [1, 1, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="an archive volume counts only its queries' own code")
+def test_shipped_file_counts_while_only_archived_queries_use_it(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_tree(tmp_path / "0.root", {"id": np.arange(10)})
+    (tmp_path / "model.bin").write_bytes(np.random.default_rng(1).bytes(FILE_BYTES))
+    with livehist.LocalCluster({"site": tmp_path}, workers_per_site=1) as cluster:
+        admin, client = cluster.connect(), cluster.connect("user_a")
+        admin.register_dataset("dy", "0.root")
+        (first := client.submit(len, "dy", files=["model.bin"])).result(120)
+        for files in 3 * [["model.bin"]] + 3 * [[]]:
+            client.submit(len, DATASETS, files=files).result(120)
+        first.delete()
+        cluster.restart_node("master-0")  # A new leader archives the first three at once.
+        wait_until(lambda: len(list(cluster.get_node("master-0").state_directory.glob("blobs/archive.*"))) == 2)
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:  # The commit of the volume follows its blobs.
+            assert client.get_cluster_usage()[0].stored_byte_count >= FILE_BYTES
+            time.sleep(0.1)

@@ -181,3 +181,13 @@ def test_analysis_that_needs_events_reads_a_skim_without_rows(cluster):
     skims.write_skim("empty", "main", limit=0)
     for datasets, expected in [(["empty", "main"], [99, 199]), (["empty"], {})]:
         assert client.submit(lambda events: [int(max(events.id))], datasets).result(120).outputs == expected
+
+
+def test_edited_writer_that_raises_on_its_only_and_empty_input_fails(skims, monkeypatch):
+    def write_nonempty_skim(events, name, **_):
+        return livehist.Snapshot({"id": [max(events.id)]}, name)
+
+    skims.write_skim("first", "main", limit=0)
+    monkeypatch.setitem(globals(), "write_skim", write_nonempty_skim)
+    with pytest.raises(QueryFailedError, match="second' would keep its earlier rows"):
+        skims.write_skim("second", "first")

@@ -45,7 +45,7 @@ class DerivedService:
         files: FileServer,
         store: DerivedStore,
         network: Network,
-        write_parts: Callable[[ExecutorRequest], Awaitable[PartsByTarget]] | None = None,
+        write_parts: Callable[[ExecutorRequest], Awaitable[PartsByTarget | None]] | None = None,
     ) -> None:
         self.root_names = files.root_names
         self._files = files

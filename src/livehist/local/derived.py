@@ -73,9 +73,10 @@ def _group_by_skim(files: list[FileRecord], input_root: str | None) -> dict[Path
 def check_stale_datasets(
     job: Job, parts: PartsByTarget, silent_inputs: FilesByDataset, input_root: str | None, derived_directory: Path
 ) -> None:
-    """Raise if the run replaces data sets, but not one that was made only from an input for which it wrote nothing."""
+    """Raise if the run may be a rerun, and keeps a data set that was made only from one of `silent_inputs`."""
     directories = {_locate_dataset(derived_directory, name) for name in group_targets(parts, job.user)}
-    if not silent_inputs or not any((directory / LOCAL_MANIFEST_NAME).exists() for directory in directories):
+    is_first_run = parts and not any((directory / LOCAL_MANIFEST_NAME).exists() for directory in directories)
+    if is_first_run or not silent_inputs:
         return
     for path in sorted(derived_directory.glob(f"*/{LOCAL_MANIFEST_NAME}")):
         manifest = _read_manifest(path.parent)

@@ -171,14 +171,14 @@ class _LocalRun:
             self._add_result(self._pool.execute_run(RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)))))
 
     def process_empty_inputs(self, files_by_dataset: FilesByDataset) -> tuple[PartsByTarget, list[str]]:
-        """Return all derived files of the run, and the empty inputs for which the analysis has written nothing."""
+        """Return all derived files of the run, and the empty inputs for which the analysis may have omitted some."""
         parts, silent_inputs = self.partial.derived, []
         file_by_input = {name: files_by_dataset[name][0] for name in list_empty_inputs(self._plan, parts)}
         for chunk in build_empty_chunks(self._plan, file_by_input):
             partial = self._pool.execute_run(RunSpec(self._job, [chunk], [self._prepare_file(chunk)])).partial
             if partial is not None and partial.derived:
                 parts = add_new_datasets(parts, partial.derived, self._job.user)
-            else:
+            elif partial is None or self._plan.all_chunks:
                 silent_inputs.append(chunk.dataset)
         return parts, silent_inputs
 
@@ -318,8 +318,9 @@ def run_local(
         pool.start_job(job, artifacts, splits_by_chunk)
         run.process_chunks()
         parts, silent_inputs = run.process_empty_inputs(files_by_dataset)
-        if parts and not run.missing_chunks_by_reason:
+        if not run.missing_chunks_by_reason:
             check_stale_datasets(job, parts, {name: all_files[name] for name in silent_inputs}, location, derived_path)
+        if parts and not run.missing_chunks_by_reason:
             sources = {name: trace_sources(files, location, options) for name, files in files_by_dataset.items()}
             pool.export_datasets(job, sources, parts, derived_path)
     finally:

@@ -45,7 +45,7 @@ class CombineParts(Message):
 class RecomputeChunk(Message):
     """To a worker: run the saved `chunk` again, with its `splits`. The result is an encoded `PartsByTarget`.
 
-    With `may_raise`, that is empty if the analysis fails.
+    With `may_raise`, that is None if the analysis fails.
     """
 
     job: Job

@@ -26,7 +26,7 @@ from livehist.master.derived.references import ReferenceIndex, assign_replicas
 from livehist.master.derived.stores import SiteStores
 from livehist.master.history import History
 from livehist.model.chunks import Chunk
-from livehist.model.codec import decode
+from livehist.model.codec import decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget
 from livehist.model.derived_messages import (
     DeleteStoredFiles,
@@ -114,19 +114,18 @@ class DerivedManager:
         """Return saved `files` of the query with their current replicas."""
         return [assign_replicas(file, self._machine.get_moved_files(query_id)) for file in files]
 
-    async def run_empty_chunk(self, job: Job, chunk: Chunk, timeout: float) -> PartsByTarget:
-        """Return the derived files of the call, or none if it raises or no worker has made it within `timeout`."""
+    async def run_empty_chunk(self, job: Job, chunk: Chunk, timeout: float) -> PartsByTarget | None:
+        """Return the derived files of the call, or None if it raises or no worker has made it within `timeout`."""
         deadline, attempts = get_time() + timeout, itertools.count(hash_text(job.id) + chunk.index)
         while get_time() < deadline:
             self.tick()
             if roots := sorted(self._machine.placement.count_slots()):
                 with _log_failure(f"call the analysis of job {job.id} for {chunk.dataset!r}"):
                     request = RecomputeChunk(job, chunk, (), may_raise=True)
-                    return decode(
-                        await self._stores.call_store(roots[next(attempts) % len(roots)], request), PartsByTarget
-                    )
+                    content = await self._stores.call_store(roots[next(attempts) % len(roots)], request)
+                    return None if content == encode(None) else decode(content, PartsByTarget)
             await asyncio.sleep(TICK_SECONDS)
-        return {}
+        return None
 
     @contextlib.contextmanager
     def run_publication(self, publication: Publication) -> Iterator[asyncio.Event]:

@@ -157,12 +157,13 @@ class Publisher:
             lambda chunk: self._manager.run_empty_chunk(job, chunk, timeout), chunks, MAX_CONCURRENT_DATASETS
         )
         for new_parts in results:
-            parts = add_new_datasets(parts, new_parts, query.user)
+            parts = add_new_datasets(parts, new_parts or {}, query.user)
         silent_inputs = {chunk.dataset for chunk, new_parts in zip(chunks, results, strict=True) if not new_parts}
         datasets, names = self._list_own_datasets(query.user), group_targets(parts, query.user)
         earlier_ids = {origin.query_id for info, origin in datasets if info.name in names}
+        may_write = not parts and None in results  # No call has shown which data sets the analysis writes.
         for info, origin in datasets:
-            is_rerun = origin.query_id in earlier_ids or origin.code_digest == job.code.function_digest
+            is_rerun = may_write or origin.query_id in earlier_ids or origin.code_digest == job.code.function_digest
             if is_rerun and info.event_count and info.name not in names and silent_inputs.issuperset(origin.sources):
                 raise OutputError(describe_stale_dataset(info.name, min(origin.sources)))
         return parts

@@ -23,7 +23,7 @@ def _describe_failure(result: RunResult) -> str:
     return result.failures[0].message if result.failures else result.printed_text
 
 
-async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget:
+async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget | None:
     if isinstance(request, RecomputeChunk):
         return await _recompute_chunk(pool, directory, request)
     return await combine_parts(pool, request)
@@ -50,7 +50,9 @@ async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTar
     return parts
 
 
-async def _recompute_chunk(pool: ExecutorPool, directory: RootDirectory, request: RecomputeChunk) -> PartsByTarget:
+async def _recompute_chunk(
+    pool: ExecutorPool, directory: RootDirectory, request: RecomputeChunk
+) -> PartsByTarget | None:
     """The chunk's other outputs are saved already, so they are discarded."""
     job, chunk, reason = request.job, request.chunk, "no replica is reachable"
     servers = {root: addresses[0] for root, addresses in (await directory.locate_roots(chunk.file.replicas)).items()}
@@ -61,6 +63,6 @@ async def _recompute_chunk(pool: ExecutorPool, directory: RootDirectory, request
             if result.partial is not None:
                 return result.partial.derived
             if request.may_raise and any(failure.kind is not FailureKind.READ for failure in result.failures):
-                return {}
+                return None
             reason = _describe_failure(result)
     raise UnavailableError(f"cannot process {chunk.file.name}: {reason}")
