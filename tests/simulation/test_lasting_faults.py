@@ -47,6 +47,37 @@ def test_leader_that_cannot_be_reached_resigns_before_it_calls_data_missing(monk
     run_script(monkeypatch, block_leader, master_count=3, replicas=UNREPLICATED)
 
 
+def test_query_ends_as_incomplete_if_no_master_can_send_to_any_site(monkeypatch):
+    async def block_submasters(script):
+        await script.wait_for_coverage()
+        for master, site in itertools.product(("m0", "m1", "m2"), ("s0", "s1")):
+            script.cut_link(master, site)
+            script.world.hosts[site].disturbed_until = math.inf  # The checker's record of faults.
+        assert await script.wait_for_status(timeout=60) is Status.INCOMPLETE
+
+    run_script(monkeypatch, block_submasters, master_count=3)
+
+
+@pytest.mark.parametrize("kind", [FailureKind.READ, FailureKind.CRASH])
+def test_site_retries_its_failed_chunk_if_the_other_site_cannot_log_it(monkeypatch, kind):
+    run_chunk, failures = SimulatedExecutors._run_chunk, []
+
+    async def fail_at_first_site(executors, job, run, chunk, *arguments):
+        is_first_site = executors._host.site == "s0"
+        if is_first_site and len(failures) < 2 and (not failures or failures[0].chunk_index == chunk.index):
+            failures.append(ChunkFailure(chunk.index, kind, "error", chunk.file.replicas[0]))
+            return failures[-1]
+        return await run_chunk(executors, job, run, chunk, *arguments)
+
+    async def fill_disk(script):
+        script.world.set_condition(("full disk", script.world.hosts["s1"]), FAULT_SECONDS)
+        assert await script.wait_for_status(timeout=100) is Status.COMPLETE
+
+    monkeypatch.setattr(SimulatedExecutors, "_run_chunk", fail_at_first_site)
+    options = {"speculation": False, "unavailable_timeout": 5}
+    run_script(monkeypatch, fill_disk, replicas=[("root://storage.invalid//a.root",)], options=options)
+
+
 @pytest.mark.parametrize("readers", [["s0w0"], ["s0w0", "s0w1", "s1w0"]], ids=["one worker", "all but one"])
 def test_query_completes_although_some_workers_can_read_nothing(monkeypatch, readers):
     read_chunk = SimulatedExecutors._read_chunk

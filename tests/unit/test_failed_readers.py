@@ -98,6 +98,14 @@ def test_chunk_is_missing_once_several_workers_of_every_site_have_failed_after_t
     assert (final_sites.count("a"), final_sites.count("b")) == (3, 2)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-silent_url_delays_incomplete_per_worker.md")
+def test_final_retry_of_a_url_runs_at_all_sites_at_once():
+    cluster = ScriptedCluster([["https://storage.invalid/a.root"]], dict.fromkeys("abc", (3, [])))
+    cluster.run_until(60, lambda *_: FailureKind.READ)
+    started_at = cluster.job.availability.blocked_since + TIMEOUT_SECONDS
+    assert len({time for time, _, _ in cluster.attempts if time > started_at}) <= availability.FINAL_READER_COUNT
+
+
 def test_timeout_restarts_with_the_second_outage():
     cluster = ScriptedCluster([["root"]] * 60, {"a": (1, ["root"])})
     cluster.run_until(4, lambda *_: FailureKind.READ)
@@ -180,6 +188,19 @@ def test_startup_error_of_a_site_expires():
         failures.record_failure("a", "no space", now)
     errors = [failures.find_site_error(["a"], TIMEOUT_SECONDS + age) for age in (0.0, SITE_ERROR_SECONDS)]
     assert errors == ["a: no space", None]
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+def test_startup_errors_of_all_sites_fail_a_query_unless_a_packet_finishes_between_them(has_progress):
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
+    cluster.run_until(2 * TIMEOUT_SECONDS, lambda *_: "queued")
+    for site in cluster.sites.values():
+        if has_progress:
+            site.uplink.add_events(JobEvents("job", usage=Usage(1), weight=CHUNK_WEIGHT, service_seconds=1.0))
+        site.send_report(JobReport(backlog=Backlog(startup_error="no space")), cluster.now)
+        cluster.machine.review_job(cluster.job, cluster.now)
+        cluster.run_until(cluster.now + 1, lambda *_: "queued")
+    assert [command.status for command in cluster.ends] == ([] if has_progress else [Status.FAILED])
 
 
 def test_startup_error_fails_a_query_only_once_the_other_sites_have_been_absent_for_the_timeout():

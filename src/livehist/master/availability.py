@@ -61,6 +61,7 @@ class Availability:
         self._messages: dict[int, str] = {}
         self._topology_version: int | None = None
         self._retry_at = math.inf
+        self._cleared_at = -math.inf
         self._backoff_seconds = FIRST_RETRY_SECONDS
         self._backoff_started_at = -math.inf  # The last retry, or the last time that a chunk first failed on a replica.
         self._reachable_replicas: set[str] = set()
@@ -97,6 +98,13 @@ class Availability:
         if unfinished_count < self._unfinished_count and self._failed and remaining.intersect(self._failed_chunks):
             self.blocked_since = now
         self._unfinished_count = unfinished_count
+
+    def clear_exclusions(self, chunks: BitMap, now: float) -> None:
+        """Let the sites at which `chunks` have failed try them again, at most once per `MAX_RETRY_SECONDS`."""
+        if now - self._cleared_at >= MAX_RETRY_SECONDS and chunks.intersect(self._failed_chunks):
+            self._cleared_at, self._topology_version = now, None
+            for excluded in itertools.chain(self._iter_exclusions(), self._crashed_by_site.values()):
+                excluded.difference_update(chunks)
 
     def set_slow_roots(self, site: str, roots: list[str]) -> None:
         if roots != self._slow_roots_by_site.get(site, []):

@@ -34,6 +34,7 @@ class ClusterJob(PlannedJob):
         self.finish_seconds = math.inf  # Until its last chunk ends, according to the latest plan.
         self.unloggable_since = math.inf  # No site with workers has been able to log a batch since then.
         self.unstartable_since = math.inf  # When every site first had a start-up error. A finished packet resets it.
+        self.unstartable_sites: set[str] = set()  # Those that have had a start-up error since the last finished packet.
         self.is_ending = False
 
     @property

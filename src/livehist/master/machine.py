@@ -164,6 +164,9 @@ class MasterMachine(Parent[ClusterJob]):
             text = f"failover: {child.name} lost workers" if capacity.site else f"failover: {child.name} was lost"
             for job_id in child.job_ids:
                 self._record_stage(self.jobs[job_id], text)
+        if capacity.slots_by_worker.keys() - child.capacity.slots_by_worker.keys():
+            for job_id in child.job_ids:
+                self.jobs[job_id].unstartable_sites.discard(child.name)
         super()._set_capacity(child, capacity)
         self.topology_version += 1
         self._priorities.slot_count = max(1, self.slot_count)
@@ -200,7 +203,7 @@ class MasterMachine(Parent[ClusterJob]):
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
-            job.unstartable_since = math.inf
+            job.unstartable_since, job.unstartable_sites = math.inf, set()
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
@@ -219,10 +222,13 @@ class MasterMachine(Parent[ClusterJob]):
             return
         job.estimator.partial_bytes = job_report.ready_bytes or job.estimator.partial_bytes
         job.deliveries.record_report(site.name, job_report.is_sending, now)
+        if job_report.has_log_error and (holder := job.ledger.holders.get(site.name)):
+            job.availability.clear_exclusions(holder.claimed | holder.yielded, now)  # Another site must redo them.
         if (backlog := job_report.backlog) is not None:
             job.availability.set_slow_roots(site.name, backlog.slow_roots)
             if backlog.startup_error:
                 job.availability.set_startable(site.name, False)
+                job.unstartable_sites.add(site.name)
         if not job.unfinished_count:
             self._record_stage(job, "all chunks processed")
 
@@ -345,8 +351,9 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _fail_if_unstartable(self, job: ClusterJob, now: float) -> None:
         """Workers that have left may be able to start the job, so it waits for them, up to `unavailable_timeout`."""
-        errors = [self._find_startup_error(job, name) for name in job.availability.local_by_site]
-        if not (errors and all(errors) and job.may_time_out(now)):
+        sites = job.availability.local_by_site
+        errors = [error for name in sites if (error := self._find_startup_error(job, name))]  # These expire.
+        if not (errors and job.unstartable_sites.issuperset(sites) and job.may_time_out(now)):
             return
         job.unstartable_since = min(job.unstartable_since, now)
         if now - min(self._workers_lost_at, job.unstartable_since) >= job.spec.options.unavailable_timeout:

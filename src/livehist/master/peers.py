@@ -17,7 +17,7 @@ POLL_INTERVAL_SECONDS = 0.5
 POLL_TIMEOUT_SECONDS = 1.0
 MAX_REPORT_AGE_SECONDS = 1.5
 ISOLATION_TIMEOUT_SECONDS = 5.0
-# A leader that reaches some sites resigns at most this often, since every master may lack another site.
+# A leader that hears some site resigns at most this often, since every master may lack a site.
 RESIGNATION_INTERVAL_SECONDS = 300.0
 
 
@@ -65,7 +65,8 @@ class Peers:
     async def _list_overheard_sites(self, machine: MasterMachine) -> list[str]:
         attached = {name for name, site in machine.children.items() if site.is_responsive(get_time())}
         missing = [site for site in self._settings.site_names if site not in attached]
-        if not missing or (attached and get_time() - self._resigned_at < RESIGNATION_INTERVAL_SECONDS):
+        is_reachable = attached or self.build_state().reporting_sites
+        if not missing or (is_reachable and get_time() - self._resigned_at < RESIGNATION_INTERVAL_SECONDS):
             return []
         addresses = (address for address in self._settings.master_addresses if address != self._settings.address)
         states = await run_all(map(self._fetch_state, addresses))
