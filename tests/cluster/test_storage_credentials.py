@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 
 import livehist
+from livehist.system.access_rules import Access
+from livehist.system.anonymous_access import build_confinement
 from tests.cluster.test_catalog import write_events
 from tests.storage_servers import start_xrootd_server
 
@@ -44,3 +46,8 @@ def test_url_under_no_root_is_scanned_and_read_without_the_nodes_key(tmp_path, m
             for pattern in (url, f"{url}?xrd.sss={key_path}"):
                 with pytest.raises(livehist.RegistrationError, match="Auth failed"):
                     list_values(client, pattern)
+
+
+def test_credential_that_appears_later_is_hidden_from_readers(tmp_path, monkeypatch):
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(path := tmp_path / "later_token"))
+    assert path in build_confinement([]).build_rules().list_paths(Access.HIDDEN)

@@ -26,6 +26,7 @@ def list_files(names, is_explicit=False, entry_counts=(5, 5, 5)):
         ("tt.root tt_1.root tt_2.root", "f/tt_friend.root f/tt_1_friend.root f/tt_2_friend.root", {}),
         ("2017/nano_2 2017/nano_10 2018/nano_2", "sf_v2/2017_02 sf_v2/2017_10 sf_v2/2018_02", {}),
         ("a/1_2 b/2_1", "z/1_2 y/2_1", {}),
+        ("dy/job7 tt/job8", "dy/bdt_job8 tt/bdt_job7", {"is_explicit": True}),
         ("run1/job2 run2/job1", "sf/job2_run1 sf/job1_run2", {}),
         ("a b c", "z x y", {"entry_counts": (1, 2, 3)}),
         ("a b c", "z x y", {"is_explicit": True}),

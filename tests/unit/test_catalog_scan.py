@@ -223,6 +223,18 @@ async def test_slow_registration_undoes_no_later_request(later_request):
 
 
 @run_with_virtual_clock
+async def test_equal_concurrent_scans_succeed_with_nan_in_the_metadata():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=1)
+    await cluster.start_leader()
+    await cluster.send_request(RegisterDataset("dy", {"cross_section": float("nan")}))
+    slow = asyncio.create_task(cluster.send_request(RegisterDataset("dy", {"cross_section": float("nan")})))
+    await asyncio.sleep(0.5)
+    await cluster.send_request(RefreshDataset("dy"))
+    assert (await slow).datasets[0].file_count == 1
+
+
+@run_with_virtual_clock
 async def test_repeated_deletion_spares_a_later_registration_whether_or_not_it_was_refused():
     cluster = SimulatedCluster()
     cluster.add_root("cern", "eos", file_count=1)

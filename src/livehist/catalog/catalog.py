@@ -491,10 +491,9 @@ class Catalog:
         self, message: RegisterDataset, patterns: list[FilePattern]
     ) -> CatalogEntry | None:
         entry = self._entries.find_public_entry(message.name)
-        if entry is None or (entry.info.metadata, entry.allow_duplicates) != (
-            message.metadata,
-            message.allow_duplicates,
-        ):
+        if entry is None or entry.allow_duplicates != message.allow_duplicates:
+            return None
+        if encode(entry.info.metadata) != encode(message.metadata):  # A NaN differs from itself.
             return None
         if message.wait_for_hashes and entry.info.unhashed_file_count:
             return None

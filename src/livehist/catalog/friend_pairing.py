@@ -28,7 +28,7 @@ class ListedFiles(NamedTuple):
     def list_entry_counts(self) -> list[int]:
         return [file.entry_count for file in self.files]
 
-    def list_distinctive_tokens(self) -> list[Hashable]:
+    def list_distinctive_tokens(self) -> list[tuple[str, ...]]:
         """Return the words and numbers of each name, without those that all names share."""
         token_lists = [list(map("".join, _TOKEN.findall(file.name))) for file in self.files]
         for _ in ("prefix", "suffix"):
@@ -38,13 +38,16 @@ class ListedFiles(NamedTuple):
         return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
 
     def list_labeled_numbers(self) -> list[Hashable]:
-        """Return the numbers of each name with the word before them, without the pairs that all names share."""
+        """Return the distinctive tokens of each name in sorted order, and its numbers with the word before them."""
         pair_sets = [
             {(word, number) for (_, word), (number, _) in itertools.pairwise(_TOKEN.findall(file.name)) if number}
             for file in self.files
         ]
         shared_pairs = set.intersection(*pair_sets)
-        return [frozenset(pair for pair in pairs - shared_pairs if pair[0]) for pairs in pair_sets]
+        return [
+            (*sorted(tokens), frozenset(pair for pair in pairs - shared_pairs if pair[0]))
+            for tokens, pairs in zip(self.list_distinctive_tokens(), pair_sets, strict=True)
+        ]
 
     def list_pattern_indexes(self) -> list[int | None]:
         """Return the index of the first pattern that names each file. A glob's matches have none."""

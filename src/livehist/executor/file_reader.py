@@ -30,7 +30,7 @@ from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system import isolation
-from livehist.system.access_rules import Rules
+from livehist.system.anonymous_access import Confinement
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
 from livehist.system.linux import set_parent_death_signal
@@ -38,7 +38,7 @@ from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0
-CONFINEMENT_VARIABLE = "LIVEHIST_READER_CONFINEMENT"  # In JSON: the hidden paths, and the readable paths.
+CONFINEMENT_VARIABLE = "LIVEHIST_READER_CONFINEMENT"  # A `Confinement`, in JSON.
 
 
 class OpenFile(Struct, frozen=True, array_like=True):
@@ -119,8 +119,8 @@ def _serve_daemon(connection: socket.socket) -> None:
 
 
 def _serve_confined(mechanisms: list[str], connection: socket.socket) -> None:
-    parent_pid, (hidden_paths, readable_paths) = os.getppid(), json.loads(os.environ[CONFINEMENT_VARIABLE])
-    isolation.isolate_process(mechanisms, Rules(hidden_paths, readable_paths, []))
+    parent_pid, confinement = os.getppid(), Confinement(*json.loads(os.environ[CONFINEMENT_VARIABLE]))
+    isolation.isolate_process(mechanisms, confinement.build_rules())
     set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
     _serve_daemon(connection)
 

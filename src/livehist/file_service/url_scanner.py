@@ -27,7 +27,7 @@ from livehist.file_service.scanner_pool import (
     encode_line,
 )
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, ScanDepth
-from livehist.system.anonymous_access import get_connection_variables, list_account_paths, list_authority_paths
+from livehist.system.anonymous_access import Confinement, build_confinement, get_connection_variables
 
 FORK_SERVER_IDLE_TIMEOUT = 300.0
 MAX_HASHING_THREAD_COUNT = 4
@@ -45,8 +45,7 @@ class UrlPolicy(enum.Enum):
 class UrlScan(Struct):
     """The request to a child of `url_scanner_process`, which writes one line with a `TaskResult` per task."""
 
-    hidden_paths: Sequence[str]
-    readable_paths: Sequence[str]
+    confinement: Confinement
     tasks: Sequence[ListTask | DescribeTask]
     requires_isolation: bool
     thread_count: int
@@ -70,8 +69,7 @@ class UrlScanner:
         self._process_count = process_count
         self._slots = ScannerSlots(SHARE_COUNT * process_count)
         self._shares: WeakValueDictionary[tuple[str, str], ScannerSlots] = WeakValueDictionary()
-        self._hidden_paths = [*hidden_paths, *list_account_paths()]
-        self._readable_paths = [*readable_paths, *list_authority_paths()]
+        self._confinement = build_confinement(hidden_paths, readable_paths)
         self._scanners = ForkClient(
             "livehist.file_service.url_scanner_process",
             lambda: build_template_environment() | get_connection_variables(),
@@ -130,9 +128,7 @@ class UrlScanner:
         lines, writer = await asyncio.open_unix_connection(sock=connection, limit=MAX_RESULT_BYTES)
         processes.callback(writer.transport.abort)
         requires_isolation = self._policy is not UrlPolicy.ALLOW
-        writer.write(
-            encode_line(UrlScan(self._hidden_paths, self._readable_paths, tasks, requires_isolation, thread_count))
-        )
+        writer.write(encode_line(UrlScan(self._confinement, tasks, requires_isolation, thread_count)))
         results = []
         try:
             for _ in tasks:

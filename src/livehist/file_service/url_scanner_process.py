@@ -15,7 +15,6 @@ from livehist.file_service.scanner import run_fork_server, run_task
 from livehist.file_service.scanner_pool import TaskResult, encode_line
 from livehist.file_service.url_scanner import UrlScan
 from livehist.system import isolation
-from livehist.system.access_rules import Rules
 from livehist.system.linux import set_parent_death_signal
 
 _REFUSAL = TaskResult(
@@ -26,7 +25,7 @@ _REFUSAL = TaskResult(
 def _serve_scan(mechanisms: list[str], connection: socket.socket) -> None:
     parent_pid = os.getppid()
     scan = msgspec.json.decode(connection.makefile("rb").readline(), type=UrlScan)
-    isolation.isolate_process(mechanisms, Rules(scan.hidden_paths, scan.readable_paths, []))
+    isolation.isolate_process(mechanisms, scan.confinement.build_rules())
     set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
     is_refused = scan.requires_isolation and not mechanisms
     # A pool of one thread would start a task before the previous result is sent, and a crash would then fail that one.

@@ -5,8 +5,15 @@ credential's path. So such a process has none of the node's variables and is con
 """
 
 import os
+from collections.abc import Sequence
+from typing import NamedTuple
 
-from livehist.system.access_rules import list_credential_paths, list_home_directories
+from livehist.system.access_rules import (
+    Rules,
+    list_credential_paths,
+    list_home_directories,
+    list_renewed_credential_paths,
+)
 
 _AUTHORITY_VARIABLES = ("SSL_CERT_DIR", "SSL_CERT_FILE", "X509_CERT_DIR", "X509_CERT_FILE")
 
@@ -18,10 +25,22 @@ def get_connection_variables() -> dict[str, str]:
     }
 
 
-def list_authority_paths() -> list[str]:
-    return [path for name in _AUTHORITY_VARIABLES for path in os.environ.get(name, "").split(os.pathsep) if path]
+class Confinement(NamedTuple):
+    """The arguments of `Rules`, which the daemon must choose, since they depend on its variables."""
+
+    hidden_paths: Sequence[str]
+    readable_paths: Sequence[str]
+    renewed_paths: Sequence[str]
+
+    def build_rules(self) -> Rules:
+        return Rules(self.hidden_paths, self.readable_paths, [], self.renewed_paths)
 
 
-def list_account_paths() -> list[str]:
-    """Return the paths to hide in addition to the node's own."""
-    return [*list_home_directories(), *list_credential_paths()]
+def build_confinement(hidden_paths: Sequence[str], readable_paths: Sequence[str] = ()) -> Confinement:
+    """Add the account's own paths and the certificate authorities to those of the node."""
+    authorities = [path for name in _AUTHORITY_VARIABLES for path in os.environ.get(name, "").split(os.pathsep) if path]
+    return Confinement(
+        [*hidden_paths, *list_home_directories(), *list_credential_paths()],
+        [*readable_paths, *authorities],
+        list_renewed_credential_paths(),
+    )

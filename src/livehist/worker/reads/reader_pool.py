@@ -16,7 +16,7 @@ from livehist.executor.file_reader import CONFINEMENT_VARIABLE
 from livehist.executor.protocol import ReadReply
 from livehist.file_service.fork_client import ForkClient
 from livehist.model.codec import Buffer
-from livehist.system.anonymous_access import get_connection_variables, list_account_paths, list_authority_paths
+from livehist.system.anonymous_access import build_confinement, get_connection_variables
 from livehist.system.channel import AsyncChannel
 
 FetchIndex = Callable[[], Awaitable[bytes]]
@@ -28,7 +28,7 @@ _READER_ENVIRONMENT = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC
 def _build_environment(hidden_paths: Sequence[str]) -> dict[str, str]:
     if not hidden_paths:
         return os.environ | _READER_ENVIRONMENT
-    confinement = {CONFINEMENT_VARIABLE: json.dumps([[*hidden_paths, *list_account_paths()], list_authority_paths()])}
+    confinement = {CONFINEMENT_VARIABLE: json.dumps(build_confinement(hidden_paths))}
     return build_template_environment() | get_connection_variables() | confinement | _READER_ENVIRONMENT
 
 
