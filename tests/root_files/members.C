@@ -6,6 +6,7 @@
 #include <TMatrixDSym.h>
 #include <TMatrixFSym.h>
 #include <TNamed.h>
+#include <TObjString.h>
 #include <TTree.h>
 #include <TVector3.h>
 #include <TVectorD.h>
@@ -116,6 +117,8 @@ void members() {
   write_tree("vector", 99, new TVectorD(4, NUMBERS), [](auto &) {});
   write_tree("clones", 99, new TClonesArray("TNamed"), [](auto &items) { new (items[items.GetEntries()]) TNamed("ab", ""); });
   write_tree("pointers", 199, new std::vector<Point *>, [](auto &items) { items.push_back(new Point{1, 2}); });
+  write_tree("label", 0, new TObjString("ab"), [](auto &) {});
+  write_tree("named", 0, new TNamed("ab", "c"), [](auto &) {});
   TTree leaves("leaves", "");
   leaves.Branch("object", create_pair(1, 2), "value/I:value/I");
   leaves.Fill();

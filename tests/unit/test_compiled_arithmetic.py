@@ -165,7 +165,7 @@ def test_unrepresentable_value_raises(function, argument, error_type):
 
 @numba.njit
 def multiply_with_wraparound(left, right):
-    return np.multiply(left, right)
+    return left * right
 
 
 @pytest.mark.parametrize(

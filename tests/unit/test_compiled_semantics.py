@@ -62,6 +62,7 @@ def test_histogram_with_its_own_fill_is_refused():
         lambda first, second: first + second,
         lambda first, second: first[1:] + second[::2],
         lambda first, second: (first if len(second) else second) * 2,
+        lambda first, second: first.copy()[1:] + second.copy(),
         lambda first, second: first == second,
         lambda first, second: first < second,
         lambda first, second: 1 if first else 0,
@@ -102,11 +103,33 @@ def test_result_with_keys_that_python_would_merge_is_refused():
 
 
 @pytest.mark.parametrize("decorate", [numba.njit, numba.njit(boundscheck=False), register_jitable])
-def test_numba_helper_has_checked_arithmetic_and_indexes(decorate):
+def test_numba_helper_has_checked_subtractions_and_indexes(decorate):
     subtract, get_item = decorate(lambda left, right: left - right), decorate(lambda values, index: values[index])
-    assert livehist.jit(lambda values: subtract(values[0], values[1]))(np.uint64([1, 3])) == -2
+    subtract_items = livehist.jit(lambda values: subtract(values[0], values[1]))
+    assert subtract_items(np.uint64([2**63 + 3, 1])) == 2**63 + 2
+    with pytest.raises(OverflowError, match="unsigned"):
+        subtract_items(np.uint64([1, 3]))
     with pytest.raises(IndexError):
         livehist.jit(lambda values: get_item(values, 2))(np.arange(3)[:2])
+
+
+def test_numba_helper_can_hash_and_call_python():
+    @numba.njit
+    def hash_number(number):
+        with numba.objmode(digit_count="uint64"):
+            digit_count = len(repr(number))
+        return np.uint64(number) * np.uint64(0x9E3779B97F4A7C15) + digit_count
+
+    assert livehist.jit(lambda number: hash_number(number))(10) == (10 * 0x9E3779B97F4A7C15 + 2) % 2**64
+
+
+def test_copy_of_a_list_argument_is_writable():
+    def replace_first(items):
+        copy = items.copy()
+        copy[0] = 5
+        return sum(copy), sum(items), sum(items.astype(np.float64) * 2)
+
+    assert livehist.jit(replace_first)([1, 2]) == (7, 3, 6)
 
 
 @pytest.mark.parametrize(

@@ -61,7 +61,8 @@ EVENTS = ak.Array(
         ("Muon_tightId[0]", "1", [1, 0]),
         ("MET.pt", "(Muon_pt[0] > 20) | (Jet_pt[0] > 10)", [5, 6, 7]),
         ("MET.pt", "(Muon_pt[0] > 20) + (Jet_pt[0] > 10) == 1", [6, 7]),
-        ("MET.pt", "Muon_tightId[0] + trigger == 1", [6]),
+        ("MET.pt", "Muon_tightId[0] + trigger == 1", []),
+        ("Muon_tightId[0] + Muon_tightId[0]", "1", [2, 0]),
         ("MET.pt", "(Muon_charge[0] & 1) | trigger", [5, 6, 7]),
         ("MET.pt", "(nullable > 2) | trigger", [5, 6, 7]),
         ("Jet_pt", "Jet_pt - Muon_pt[0] > 0 || Jet_pt > 50", [40, 60]),
@@ -116,7 +117,7 @@ def create_condition(generator, depth):
             *((f"({{}} {symbol} {{}})", operator.and_) for symbol in ("&", "&&", "and", "*")),
             *((f"({{}} {symbol} {{}})", operator.or_) for symbol in ("|", "||", "or")),
             *((f"({symbol}{{}})", lambda value, _: not value) for symbol in ("~", "!", "not ")),
-            ("({} + {} == 1)", operator.xor),
+            ("(({} != 0) + ({} != 0) == 1)", operator.xor),
         ]
     )
     return template.format(left_text, right_text), lambda event: combine(left(event), right(event))

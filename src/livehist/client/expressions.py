@@ -85,8 +85,8 @@ def _combine_conditions(function: np.ufunc, *operands: _Operand) -> _Operand:
 
 
 def _apply_operator(operator: ast.operator, *operands: _Operand) -> _Operand:
-    """The flag of an absent object is a false condition in a sum or a union of conditions."""
-    if isinstance(operator, ast.Add | ast.Sub | ast.BitOr):
+    """The flag of an absent object is a false condition beside `|`. In arithmetic it gives no value."""
+    if isinstance(operator, ast.BitOr):
         operands = tuple(_convert_to_mask(operand) if operand.is_boolean else operand for operand in operands)
     return _apply_operation(_OPERATORS[type(operator)], *operands)
 

@@ -4,7 +4,8 @@ import operator
 from typing import Any
 
 from numba.core import errors, types
-from numba.extending import lower_cast, models, register_model
+from numba.extending import lower_cast, models, overload_classmethod, register_model
+from numba.np.arrayobj import intrin_alloc
 
 from livehist.compiled.emitter import is_integer
 from livehist.compiled.operations import COMPARISONS
@@ -15,10 +16,11 @@ _MULTIPLICATIONS = operator.mul, operator.imul
 
 
 class ListArgumentType(types.Array):
-    """Read-only, because a write to this copy would be lost."""
+    """The argument itself is read-only, because a write to it would be lost. The result of its `copy` is not."""
 
-    def __init__(self, dtype: Any, layout: Any = "C") -> None:
-        super().__init__(dtype, 1, layout, readonly=True, name=f"list argument({dtype}, {layout})")
+    def __init__(self, dtype: Any, layout: Any = "C", mutable: bool = False) -> None:
+        name = f"list argument({dtype}, {layout}{', mutable' * mutable})"
+        super().__init__(dtype, 1, layout, readonly=not mutable, name=name)
 
     @property
     def key(self) -> Any:
@@ -27,15 +29,22 @@ class ListArgumentType(types.Array):
     def copy(self, dtype: Any = None, ndim: Any = None, layout: Any = None, readonly: Any = None) -> Any:
         """A slice of a list is a list."""
         array = super().copy(dtype, ndim, layout, readonly)
-        return ListArgumentType(array.dtype, array.layout) if array.ndim == 1 and not array.mutable else array
+        is_list = array.ndim == 1 and readonly is not False  # Methods such as `astype` ask for a writable array.
+        return ListArgumentType(array.dtype, array.layout, array.mutable) if is_list else array
 
     def unify(self, context: Any, other: Any) -> Any:
         """A variable that may hold a list has the restrictions of one."""
-        unified = super().unify(context, other)
-        return ListArgumentType(unified.dtype, unified.layout) if isinstance(unified, types.Array) else unified
+        unified: Any = super().unify(context, other)
+        return unified and ListArgumentType(unified.dtype, unified.layout, unified.mutable)
 
 
 register_model(ListArgumentType)(models.ArrayModel)
+
+
+@overload_classmethod(ListArgumentType, "_allocate")
+def _overload_allocate(cls, size, alignment):  # type: ignore[no-untyped-def]
+    """numba does not inherit this method from `types.Array`."""
+    return lambda cls, size, alignment: intrin_alloc(size, alignment)  # type: ignore[call-arg]
 
 
 @lower_cast(ListArgumentType, types.Array)
@@ -50,6 +59,13 @@ def convert_numpy_arguments(function: Any, argument_types: Any) -> Any:
     if getattr(getattr(function, "typing_key", None), "__module__", None) != "numpy":
         return argument_types
     return tuple(types.Array.copy(item) if isinstance(item, ListArgumentType) else item for item in argument_types)
+
+
+def mark_list_copy(function: Any, signature: Any) -> Any:
+    """Return `signature`, with a list as its result if it is that of `items.copy()`."""
+    if signature and isinstance(signature.recvr, ListArgumentType) and function.typing_key == "array.copy":
+        return signature.replace(return_type=ListArgumentType(signature.recvr.dtype, mutable=True))
+    return signature
 
 
 def check_list_operation(function: Any, argument_types: Any) -> None:

@@ -20,7 +20,7 @@ from livehist.compiled.emitter import emit_select
 from livehist.compiled.four_vectors import check_identity_test
 from livehist.compiled.identity import check_record_identity
 from livehist.compiled.if_conversion import find_conditional_bodies
-from livehist.compiled.list_arguments import check_list_operation, convert_numpy_arguments
+from livehist.compiled.list_arguments import check_list_operation, convert_numpy_arguments, mark_list_copy
 from livehist.compiled.list_methods import find_borrowed_receivers, find_list_method
 from livehist.compiled.sorting import emit_sort, resolve_sort
 from livehist.compiled.unbound_variables import UnboundVariablePass
@@ -40,7 +40,7 @@ class _EventLoopTypingContext(CheckedTypingContext):
             check_call(function, arguments)
         arguments = convert_numpy_arguments(function, arguments)
         signature = resolve_sort(self, function, arguments, dict(keywords))
-        return signature or super().resolve_function_type(function, arguments, keywords)
+        return mark_list_copy(function, signature or super().resolve_function_type(function, arguments, keywords))
 
 
 class _EventLoopLower(CheckedLower):
@@ -136,7 +136,7 @@ class _NestedFunctionPass(untyped_passes.MakeFunctionToJitFunction):
         return is_mutated
 
 
-class EventLoopCompiler(compiler.CompilerBase):
+class _EventLoopCompiler(compiler.CompilerBase):
     def define_pipelines(self) -> list[Any]:
         self.state.typingctx = _EventLoopTypingContext(self.state.typingctx)
         self.state.targetctx.get_ufunc_info = get_checked_ufunc_loops  # The context is this compilation's own copy.
@@ -151,4 +151,4 @@ class EventLoopCompiler(compiler.CompilerBase):
 
 def create_checked_dispatcher(function: Any, **options: Any) -> Any:
     # The numpy error model makes a float division by zero give inf or NaN, as it does in awkward code.
-    return numba.njit(function, boundscheck=True, error_model="numpy", pipeline_class=EventLoopCompiler, **options)
+    return numba.njit(function, boundscheck=True, error_model="numpy", pipeline_class=_EventLoopCompiler, **options)

@@ -16,7 +16,8 @@ from numba.core.registry import cpu_target
 from numba.extending import is_jitted, register_jitable
 
 from livehist.compiled.corrections import is_correction
-from livehist.compiled.pipeline import EventLoopCompiler, create_checked_dispatcher
+from livehist.compiled.numba_helpers import HelperCompiler
+from livehist.compiled.pipeline import create_checked_dispatcher
 from livehist.shipping.local_modules import is_local_path
 
 SOURCE_ATTRIBUTE = "__livehist_source__"  # The undecorated function, on the result of `jit`.
@@ -209,7 +210,7 @@ def _replace_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
 def _copy_numba_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
     """A numba helper keeps the values of its first compilation, so a copy with the current ones replaces it.
 
-    The copy checks its indexes and its arithmetic. The arithmetic of installed packages may rely on wraparound.
+    The copy checks its indexes and, if it is the user's own, its unsigned subtractions.
     """
     if (source := _get_numba_source(value)) is None or is_library_object(source):
         return value
@@ -217,7 +218,7 @@ def _copy_numba_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
         copy = _create_copy(source, source.__module__)
         pipeline_class = Compiler if value is source else value._compiler.pipeline_class
         if pipeline_class is Compiler and is_local_path(source.__module__ or "", source.__code__.co_filename):
-            pipeline_class = EventLoopCompiler
+            pipeline_class = HelperCompiler
         if value is source:
             options = (_list_templates(source) or [])[0]._jit_options | _CHECKED_OPTIONS
             dispatchers[value] = numba.jit(copy, pipeline_class=pipeline_class, **options)

@@ -89,6 +89,8 @@ def test_member_has_roots_value_or_is_refused(class_name, storage):
         ("matrix", "object", [[1, 2, 3, 4]] * 3),
         ("vector", "object", [[1, 2, 3, 4]] * 3),
         ("clones", "object.fName", [[], ["ab"], ["ab", "ab"]]),
+        ("label", "object", ["ab"] * 3),
+        ("named", "object", [["ab", "c"]] * 3),
         ("leaves", "object", [[1]]),
     ],
 )

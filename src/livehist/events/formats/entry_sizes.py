@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+import uproot
 
 from livehist.events.decoding.basket_keys import SerializedEntries
 from livehist.events.formats.interface import UnsupportedTypeError
@@ -21,6 +22,8 @@ class SizeCheckedModel:
 
     def read(self, chunk: Any, cursor: Any, *arguments: Any) -> Any:
         value = self._model.read(chunk, cursor, *arguments)
+        if isinstance(value, uproot.Model) and value.cursor.index > cursor.index:
+            cursor = value.cursor  # uproot reads an object without a header through the copy that the object keeps.
         # uproot returns the rest of an entry as an array of numbers without moving the cursor.
         is_remainder = isinstance(value, np.ndarray) and value.nbytes == chunk.stop - cursor.index
         if cursor.index != chunk.stop and not is_remainder:
