@@ -3,5 +3,7 @@
 - **Found by:** an independent model that tested the operator's tools.
 - **Symptom:** It failed every running query and refused every site.
 - **Cause:** Masters never compared their numeric profiles.
-- **Fix:** A follower compares its profile with each new leader's, and stops like a worker if they differ.
-- **Test:** `test_follower_with_other_libraries_than_its_leader_stops`
+- **Fix:** A follower stops like a worker if both other masters share another profile. Comparing with the leader alone
+  stopped both healthy masters when an updated one led (`updated_leader_stops_healthy_masters`). A master that is
+  updated while it leads, or while another is down, is still not stopped.
+- **Test:** `test_follower_stops_only_if_its_libraries_differ_from_both_other_masters`

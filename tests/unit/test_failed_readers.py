@@ -135,6 +135,17 @@ def test_chunk_that_lacks_memory_is_tried_at_every_worker(is_oversized, expected
     assert count == expected_count
 
 
+def test_chunk_that_lacks_memory_is_tried_at_every_worker_of_a_site_before_it_leaves():
+    cluster = ScriptedCluster([["root"]], {"a": (3, ["root"]), "b": (3, [])})
+    cluster.run_until(1, lambda *_: "queued")
+    failure, job, exclusions = ChunkFailure(0, FailureKind.CRASH, "error", is_oversized=True), cluster.job, []
+    for _ in range(3):
+        job.availability.record_failure(failure, cluster.machine.children["a"], job.ledger.owned, cluster.now)
+        cluster.machine.review_job(job, cluster.now)
+        exclusions.append(0 in job.availability.excluded_by_site["a"])
+    assert exclusions == [False, False, True]
+
+
 def test_reasons_of_many_missing_chunks_take_bounded_work(monkeypatch):
     monkeypatch.setattr(availability, "MAX_EXPLAINED_CHUNKS", 10)
     build_chunks, counts = ChunkPlan.build_chunks, []

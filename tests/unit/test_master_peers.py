@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from livehist.errors import DiskFullError, LivehistError, VersionMismatchError
+from livehist.errors import DiskFullError, LivehistError, UnavailableError, VersionMismatchError
 from livehist.master.drains import _has_blobs_of
 from livehist.master.peers import Peers
 from livehist.master.queries.records import QueryDefinition, QueryState
@@ -21,14 +21,20 @@ from livehist.transport.interface import Response
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 
+@pytest.mark.parametrize(
+    ("third_version", "error_type"), [("1", VersionMismatchError), ("2", TimeoutError), (None, TimeoutError)]
+)
 @run_with_virtual_clock
-async def test_follower_with_other_libraries_than_its_leader_stops():
+async def test_follower_stops_only_if_its_libraries_differ_from_both_other_masters(third_version, error_type):
     async def call(address, message, timeout):
-        return Response(PeerState([], {"vector": "1"}), b"")
+        if (version := {"leader": "1", "third": third_version}[address]) is None:
+            raise UnavailableError("the master is down")
+        return Response(PeerState([], {"vector": version}), b"")
 
-    peers = Peers(SimpleNamespace(address="follower", profile={"vector": "2"}), SimpleNamespace(call=call))
-    with pytest.raises(VersionMismatchError, match="vector"):
-        await asyncio.wait_for(peers.check_leader_profiles(lambda: "leader"), 60)
+    addresses = ["leader", "follower", "third"]
+    settings = SimpleNamespace(address="follower", master_addresses=addresses, profile={"vector": "2"})
+    with pytest.raises(error_type):
+        await asyncio.wait_for(Peers(settings, SimpleNamespace(call=call)).check_leader_profiles(lambda: "leader"), 60)
 
 
 @run_with_virtual_clock

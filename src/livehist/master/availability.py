@@ -169,11 +169,15 @@ class Availability:
         return {reason: group for reason, group in chunks_by_reason.items() if group}
 
     def _record_crash(self, failure: ChunkFailure, site: Child) -> None:
-        """The third attempt, and any that has no further worker at `site`, goes to another site."""
+        """The third attempt, and any that has no further worker at `site`, goes to another site.
+
+        The sites share the attempts of a chunk that lacks memory equally.
+        """
         (sites := self._crash_sites[index := failure.chunk_index]).append(site.name)
+        site_limit = MAX_OVERSIZED_COUNT // max(1, len(self.local_by_site)) * failure.is_oversized
         if len(sites) >= max(MAX_CRASH_COUNT, min(MAX_OVERSIZED_COUNT, self._worker_count) * failure.is_oversized):
             self.abandoned.add(index)
-        elif sites.count(site.name) >= min(MAX_CRASH_COUNT - 1, site.active_worker_count):
+        elif sites.count(site.name) >= min(max(MAX_CRASH_COUNT - 1, site_limit), site.active_worker_count):
             self._crashed_by_site[site.name].add(index)
 
     def _select_replicas(self, chunk: Chunk, site: str) -> tuple[str, ...]:

@@ -38,13 +38,20 @@ class Peers:
         return PeerState(sites, self._settings.profile)
 
     async def check_leader_profiles(self, get_leader_address: Callable[[], str | None]) -> None:
-        """Raise `VersionMismatchError` if the leader's profile differs, since no site could attach to this master."""
+        """Raise `VersionMismatchError` if all other masters share another profile, since no site could attach here.
+
+        A leader that differs from the other masters may be the updated one, so it alone stops no follower.
+        """
         checked_address = self._settings.address
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            address = get_leader_address()
-            if address and address != checked_address and (state := await self._fetch_state(address)):
-                check_profile(self._settings.profile, state.profile, address)
+            if (address := get_leader_address()) in (None, checked_address, self._settings.address):
+                continue
+            states = await self._fetch_peer_states()
+            profiles = [state.profile for state in states if state]
+            if profiles and len(profiles) == len(states):
+                if all(profile == profiles[0] for profile in profiles):
+                    check_profile(self._settings.profile, profiles[0], f"the leader {address}")
                 checked_address = address
 
     async def check_isolation(self, machine: MasterMachine) -> None:
@@ -68,9 +75,12 @@ class Peers:
         is_reachable = attached or self.build_state().reporting_sites
         if not missing or (is_reachable and get_time() - self._resigned_at < RESIGNATION_INTERVAL_SECONDS):
             return []
-        addresses = (address for address in self._settings.master_addresses if address != self._settings.address)
-        states = await run_all(map(self._fetch_state, addresses))
+        states = await self._fetch_peer_states()
         return [site for site in missing if any(state and site in state.reporting_sites for state in states)]
+
+    async def _fetch_peer_states(self) -> list[PeerState | None]:
+        addresses = (address for address in self._settings.master_addresses if address != self._settings.address)
+        return await run_all(map(self._fetch_state, addresses))
 
     async def _fetch_state(self, address: str) -> PeerState | None:
         with contextlib.suppress(UnavailableError):
