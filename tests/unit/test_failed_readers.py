@@ -81,6 +81,13 @@ def test_chunks_that_fail_at_one_site_go_to_another(kind, roots):
     assert any(site == "b" for _, site, _ in cluster.attempts)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-only_worker_without_mount_makes_data_missing.md")
+def test_chunk_that_fails_at_every_worker_where_it_is_stored_goes_to_another_site():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, [])})
+    cluster.run_until(60, lambda site, _: FailureKind.READ if site == "a" else "saved")
+    assert (cluster.ends, len(cluster.job.ledger.owned)) == ([], 0)
+
+
 def test_chunk_with_a_friend_that_fails_where_it_is_stored_goes_to_another_site():
     cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, [])})
     [chunk] = cluster.job.plan.chunks

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from livehist.errors import DiskFullError, LivehistError, UnavailableError, VersionMismatchError
+from livehist.errors import DiskFullError, LivehistError, NotLeaderError, UnavailableError, VersionMismatchError
 from livehist.master.drains import _has_blobs_of
 from livehist.master.peers import Peers
 from livehist.master.queries.records import QueryDefinition, QueryState
@@ -35,6 +35,22 @@ async def test_follower_stops_only_if_its_libraries_differ_from_both_other_maste
     settings = SimpleNamespace(address="follower", master_addresses=addresses, profile={"vector": "2"})
     with pytest.raises(error_type):
         await asyncio.wait_for(Peers(settings, SimpleNamespace(call=call)).check_leader_profiles(lambda: "leader"), 60)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bug-reelected_leader_calls_reachable_site_missing.md"
+)
+@run_with_virtual_clock
+async def test_leader_that_lacks_a_site_also_resigns_from_its_second_term():
+    async def call(address, message, timeout):
+        return Response(PeerState(["b"], {}), b"")
+
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], site_names=["a", "b"], profile={})
+    peers = Peers(settings, SimpleNamespace(call=call))
+    machine = SimpleNamespace(children={"a": SimpleNamespace(is_responsive=lambda now: True)})
+    for _ in range(2):
+        with pytest.raises(NotLeaderError):
+            await asyncio.wait_for(peers.check_isolation(machine), 60)
 
 
 @run_with_virtual_clock
