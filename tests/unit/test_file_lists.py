@@ -21,6 +21,7 @@ def parse_patterns(source, name="dy"):
         (["a.root", "b.root:sub/Tree;2"], [("a.root", "Events"), ("b.root", "sub/Tree;2")]),
         ("root://storage.example:1094//a.root", [("root://storage.example:1094//a.root", "Events")]),
         ({"a.root": "First", "b.root": None}, [("a.root", "First"), ("b.root", "Events")]),
+        ({"files": ["a.root"], "tree": "T", "treename": "T"}, [("a.root", "T")]),
         ("root://host//a.root?#T", [("root://host//a.root", "T")]),
         ("https://host/a?key=1#directory/T", [("https://host/a?key=1", "directory/T")]),
         ("root://host//run?/job#1.root", [("root://host//run?/job#1.root", "Events")]),

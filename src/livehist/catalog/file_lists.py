@@ -151,10 +151,9 @@ def _override_trees(files: Any, tree: str) -> Any:
 
 def _parse_entry(name: str, files: Any, tree: str) -> DatasetSpec:
     """Parse the value of one data set in a fileset."""
-    files, metadata = _load_source(files), None
+    files, metadata, mistaken_items = _load_source(files), None, []
     if isinstance(files, Mapping) and "files" in files:
-        if keys := sorted(_MISTAKEN_TREE_KEYS.intersection(files)):
-            raise InvalidRequestError(f"data set {name!r} has the key {keys[0]!r}, but its tree belongs in 'treename'")
+        mistaken_items = [(key, files[key]) for key in sorted(_MISTAKEN_TREE_KEYS.intersection(files))]
         files, tree, metadata = files["files"], files.get("treename") or tree, files.get("metadata")
     if not isinstance(tree, str) or not isinstance(metadata, Mapping | None):
         raise InvalidRequestError(f"data set {name!r} needs a string as its tree and a mapping as its metadata")
@@ -162,6 +161,9 @@ def _parse_entry(name: str, files: Any, tree: str) -> DatasetSpec:
     patterns = [pattern for item in (files if is_sequence else [files]) for pattern in _parse_item(item, tree)]
     if not patterns:
         raise RegistrationError(f"data set {name!r} names no file")
+    for key, value in mistaken_items:
+        if any(item.tree != value for item in patterns):
+            raise InvalidRequestError(f"data set {name!r} has the key {key!r}, but its tree belongs in 'treename'")
     return DatasetSpec(patterns, dict(metadata or {}))
 
 
@@ -185,6 +187,8 @@ def parse_runner_fileset(fileset: Any, treename: str | None) -> dict[str, Datase
     def apply_treename(entry: Any) -> Any:
         if isinstance(entry := _load_source(entry), Mapping) and "files" in entry:
             tree = entry.get("treename", treename)
+            if tree or isinstance(entry["files"], Mapping):  # coffea then knows the trees, and ignores other keys.
+                entry = {key: value for key, value in entry.items() if key not in _MISTAKEN_TREE_KEYS}
             return {**entry, "files": _override_trees(entry["files"], tree)} if tree else entry
         return _override_trees(entry, treename) if treename else entry
 

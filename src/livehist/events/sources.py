@@ -148,13 +148,16 @@ class FileSource:
 
     def _open_handle(self, revisions: Sequence[bytes], identities: Sequence[StoredIndex]) -> FileHandle:
         """The mirrors behind a URL may differ in their stamps. Prefer one that needs no hashing to be identified."""
-        backend = get_backend(self.location)
         stamps = revisions if awaits_hashing(revisions) else [compute_stamp_revision(item.stamp) for item in identities]
         for _ in range(_MIRROR_OPEN_COUNT if is_url(self.location) and stamps else 0):
-            if compute_stamp_revision((handle := backend.open_file(self.location)).stamp) in stamps:
+            if compute_stamp_revision((handle := self._open_location()).stamp) in stamps:
                 return handle
             handle.close()
-        return backend.open_file(self.location)
+        return self._open_location()
+
+    def _open_location(self) -> FileHandle:
+        """A scan needs the present file. A query needs the registered content, which a replaced file may still have."""
+        return get_backend(self.location).open_file(self.location, allows_replaced=self._expected is not None)
 
     def _can_defer_hashing(self) -> bool:
         return self.handle.size > SMALL_FILE_BYTES and self.handle.stamp_valid_from < math.inf
@@ -312,7 +315,7 @@ class FileSource:
 
     def _reopen_file(self) -> None:
         """Replace a stale handle if the content is provably unchanged. `touch` and `chmod` change only the stamp."""
-        handle = get_backend(self.location).open_file(self.location)
+        handle = self._open_location()
         try:
             _wait_until_stamp_is_valid(handle)
             if not is_content_revision(self.identity.revision):

@@ -109,6 +109,19 @@ def test_open_xrootd_file_does_not_hide_its_replacement(require_program, count):
         old_handle.close()
 
 
+def test_registered_content_is_read_while_another_client_keeps_the_replaced_file(scan, require_program):
+    with start_xrootd_server(require_program) as server:
+        from XRootD.client import File
+
+        record = scan(url := server.url + write_values(server.directory / "a.root", 1.0).name, ScanDepth.CONTENT)
+        with File() as other_client:
+            other_client.open(url)
+            os.replace(
+                shutil.copy2(server.directory / "a.root", server.directory / "copy"), server.directory / "a.root"
+            )
+            assert read_column(url, record, "x").tolist() == [1.0] * 1000
+
+
 def test_glob_at_an_xrootd_proxy_is_refused(require_program):
     with start_xrootd_server(require_program) as origin:
         config = f"ofs.osslib libXrdPss.so\npss.origin {origin.url.split('/')[2]}\n"

@@ -50,3 +50,13 @@ def test_error_response_for_one_file_leaves_the_others_their_attempts(monkeypatc
     with pytest.raises(ReadError, match="in 3 attempts"):
         retries.call_with_retries(send_request, "https://errors.invalid/bad.root")
     assert retries.call_with_retries(send_request, "https://errors.invalid/good.root") == "content"
+
+
+def test_server_that_fails_every_file_gets_one_attempt_for_each(monkeypatch):
+    def send_request():
+        raise retries.ServerError("HTTP status 502")
+
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    for index, attempt_count in enumerate([3, 3, 3, 1, 1]):
+        with pytest.raises(ReadError, match=f"in {attempt_count} attempts"):
+            retries.call_with_retries(send_request, f"https://gateway.invalid/{index}.root")

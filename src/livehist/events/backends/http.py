@@ -149,7 +149,7 @@ class HttpFile:
 
     change_time = 0
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, allows_replaced: bool = False) -> None:
         self._url = url
         _, self.size, self.stamp, self.full_stamp, self.stamp_valid_from = _fetch_range(url, (0, 1))
         self.has_weak_stamp = self.stamp.partition(b" ")[2].startswith((b"None ", b"W/"))  # It has no strong ETag.

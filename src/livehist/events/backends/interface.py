@@ -50,7 +50,8 @@ class FileHandle(Protocol):
 class Backend(Protocol):
     """The functions of a backend module. Each raises `ReadError` if the storage is unreachable."""
 
-    def open_file(self, location: str) -> FileHandle: ...
+    def open_file(self, location: str, allows_replaced: bool = False) -> FileHandle:
+        """With `allows_replaced`, the handle may be of a file that another has since replaced at `location`."""
 
     def is_file(self, location: str) -> bool: ...
 

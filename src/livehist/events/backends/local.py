@@ -25,7 +25,7 @@ class LocalFile:
     has_weak_stamp = False
     change_time = 0  # The stamp has it.
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, allows_replaced: bool = False) -> None:
         self._path = path
         try:
             self._file = open(path, "rb", buffering=0, opener=_open_nonblocking)  # noqa: SIM115

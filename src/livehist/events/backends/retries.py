@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 from urllib.parse import urlsplit
 
@@ -42,11 +42,14 @@ class RetryPolicy:
 
 POLICY = RetryPolicy()
 # A circuit breaker: after a server has exhausted POLICY, each request gets one short attempt, until any succeeds.
-# A `ServerError` opens it only for its URL, and a slow server gets twice its longest response time.
-# Otherwise an outage would cost all retries once per chunk.
+# Otherwise an outage would cost all retries once per chunk. A slow server gets twice its longest response time.
 OUTAGE_POLICY = RetryPolicy(attempt_count=1, base_timeout_seconds=1.0, max_throttled_seconds=0.0)
 OUTAGE_SECONDS = 30.0  # After the last failure.
 _outage_deadlines: dict[str, float] = {}  # By server or URL.
+# A `ServerError` opens the breaker only for its URL. After that many URLs without a success in between, the server's
+# other requests get one attempt too, but with the full timeout.
+MAX_FAILED_URL_COUNT = 3
+_failed_urls: dict[str, set[str]] = {}  # By server.
 _response_seconds: dict[str, float] = {}  # By server: the longest so far, without the time allowed for its bytes.
 # During an outage, a file whose request has timed out fails without a request for this long, whatever its chunk count.
 FILE_RETRY_SECONDS = 2.0
@@ -80,6 +83,8 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
     server = urlsplit(url).netloc
     is_open = any(time.monotonic() < _outage_deadlines.get(key, 0.0) for key in (server, url))
     policy = OUTAGE_POLICY if is_open else POLICY
+    if not is_open and len(_failed_urls.get(server, ())) >= MAX_FAILED_URL_COUNT:
+        policy = replace(policy, attempt_count=1)
     retry_at, message = _timeouts.get(url, (0.0, ""))
     if policy is OUTAGE_POLICY and time.monotonic() < retry_at:
         raise ReadError(message)
@@ -92,6 +97,7 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
         _response_seconds[server] = max(_response_seconds.get(server, 0.0), seconds)
         _outage_deadlines.pop(server, None)  # Also after the deadline, since the server may merely be slow.
         _outage_deadlines.pop(url, None)
+        _failed_urls.pop(server, None)
         return result
 
     timeout, failure_count, throttled_seconds = compute_timeout(byte_count, policy), 0, 0.0
@@ -113,6 +119,8 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
                 break
             delay_seconds = policy.backoff_seconds * (2**failure_count - 1)
         time.sleep(delay_seconds)
+    if not is_outage and len(failed_urls := _failed_urls.setdefault(server, set())) < MAX_FAILED_URL_COUNT:
+        failed_urls.add(url)
     _outage_deadlines[server if is_outage else url] = time.monotonic() + OUTAGE_SECONDS
     message = f"cannot read {strip_credentials(url)} {redact_message(problem, url)}"
     if time.monotonic() - started_at >= timeout:

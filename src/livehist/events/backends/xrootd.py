@@ -98,13 +98,13 @@ def _is_replaced(file: Any, status: Any) -> bool:
 class XrootdFile:
     """The server's descriptor is closed while no call has used it for `IDLE_CLOSE_SECONDS`."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, allows_replaced: bool = False) -> None:
         self._url = url
         self._file: Any = None
         self._lock = threading.Lock()
         self._call_count = 0
         self._idle_timer: threading.Timer | None = None
-        status = self._open_current_file()
+        status = self._open_file(allows_replaced)
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
         # Restoring a modification time leaves a later change time. Older servers report no change time.
@@ -112,13 +112,13 @@ class XrootdFile:
         self.stamp_valid_from: float = max(status.modtime, self.change_time) + 1.0
         self.has_weak_stamp = not 0 < self.change_time <= status.modtime
 
-    def _open_current_file(self) -> Any:
-        """Return the status of the file that is at the path now."""
+    def _open_file(self, allows_replaced: bool) -> Any:
+        """Return the status of the file that is at the path now, unless `allows_replaced`."""
 
         def read_status(file: Any) -> Any:
             # Without `force`, the client returns the status that came with the response to the open request.
             status = _call_server(self._url, file.stat)
-            return None if _is_replaced(file, status) else status
+            return None if not allows_replaced and _is_replaced(file, status) else status
 
         deadline = time.monotonic() + REPLACEMENT_TIMEOUT
         while (status := self._call_with_file(read_status)) is None:
