@@ -3,5 +3,5 @@
 - **Found by:** the clients and connectors.
 - **Symptom:** With `savemetrics=True`, `scaled_outputs` lacked the variation between chunks.
 - **Cause:** The view's outputs were replaced by their item "output", but the moments kept that key.
-- **Fix:** `View.transform_outputs` scales the original outputs, and then applies the same function to the estimates.
+- **Fix:** `View.transform_outputs` takes its estimates from the original outputs.
 - **Test:** `tests/unit/test_scaled_outputs.py`.

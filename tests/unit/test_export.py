@@ -14,10 +14,12 @@ from pyroaring import BitMap
 
 from livehist import Column, Max, Min, TopK, export_view
 from livehist.errors import InvalidRequestError
+from livehist.export.contents import lacks_variances
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
+from livehist.outputs.fills.patches import install_fast_fills
 from tests.unit.output_samples import create_mixed_output, create_partial
 
 
@@ -236,3 +238,11 @@ def test_circular_variable_axis_keeps_its_edges(tmp_path):
         export_view(view, tmp_path / f"a.{suffix}")
     assert uproot.open(tmp_path / "a.root")["phi"].axis().edges().tolist() == edges
     assert json.loads((tmp_path / "a.json").read_text())["phi"]["axes"][0]["edges"] == edges
+
+
+@pytest.mark.parametrize("weight", [None, 1, 2])
+def test_sum_of_profiles_lacks_variances_only_if_one_has_weights(weight):
+    with install_fast_fills():
+        first, second = (hist.Hist.new.Reg(1, 0, 1).Mean().fill(0.5, sample=1, weight=item) for item in (None, weight))
+        total = create_partial(first + second).outputs.to_user()
+    assert lacks_variances(total) == (weight == 2)

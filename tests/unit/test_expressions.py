@@ -1,4 +1,3 @@
-import operator
 import random
 
 import awkward as ak
@@ -54,9 +53,11 @@ EVENTS = ak.Array(
         ("MET.pt", "~((MET.pt > 5) & trigger)", [5, 7]),
         ("MET.pt", "~((MET.pt < 6) | (MET.pt > 6))", [6]),
         ("MET.pt", "~((MET.pt > 5) * trigger)", [5, 7]),
-        ("MET.pt", "~max(Muon_tightId)", [6, 7]),
-        ("MET.pt", "~Muon_tightId[0]", [6, 7]),
-        ("MET.pt", "!(Muon_pt[0] > 40)", [5, 6]),
+        ("MET.pt", "~max(Muon_tightId)", [7]),
+        ("MET.pt", "~Muon_tightId[0]", [7]),
+        ("MET.pt", "!(Muon_pt[0] > 40)", [5]),
+        ("MET.pt", "!(Muon_pt[0] > 40 && true)", [5, 6]),
+        ("Muon_pt[0] > 40", "1", [0, 1]),
         ("MET.pt", "Muon_tightId[0] == 0", [7]),
         ("Muon_tightId[0]", "1", [1, 0]),
         ("MET.pt", "(Muon_pt[0] > 20) | (Jet_pt[0] > 10)", [5, 6, 7]),
@@ -66,7 +67,7 @@ EVENTS = ak.Array(
         ("MET.pt", "(Muon_charge[0] & 1) | trigger", [5, 6, 7]),
         ("MET.pt", "(nullable > 2) | trigger", [5, 6, 7]),
         ("Jet_pt", "Jet_pt - Muon_pt[0] > 0 || Jet_pt > 50", [40, 60]),
-        ("sum(Jet_pt > Muon_pt[0])", "1", [1, 0, 0]),
+        ("sum(Jet_pt > Muon_pt[0])", "1", [1, 0]),
         ("sum(Jet_pt * Muon_pt[0])", "1", [1200, 0]),
         ("MET.pt", "score > 0.3", [6, 7]),
         ("position * MET.pt", "position < MET.pt", [0, 5, 10, 18, 24, 30, 42]),
@@ -100,24 +101,28 @@ def test_cut_without_a_meaningful_value_is_refused(cut, message):
 
 
 def create_condition(generator, depth):
-    """Return a random condition as text, and as a function of one event's dict."""
+    """Return a random condition as text, and as a function of one event's dict, which is None for an absent object."""
     if not depth:
         name, index = generator.choice(["Muon_pt", "Jet_pt"]), generator.randrange(2)
         return generator.choice(
             [
-                (f"({name}[{index}] > 25)", lambda event: len(event[name]) > index and event[name][index] > 25),
+                (f"({name}[{index}] > 25)", lambda event: event[name][index] > 25 if event[name][index:] else None),
                 (f"any({name} > 45)", lambda event: any(value > 45 for value in event[name])),
-                (f"Muon_tightId[{index}]", lambda event: event["Muon_tightId"][index : index + 1] == [True]),
+                (f"Muon_tightId[{index}]", lambda event: next(iter(event["Muon_tightId"][index:]), None)),
                 ("trigger", lambda event: event["trigger"]),
             ]
         )
     (left_text, left), (right_text, right) = (create_condition(generator, generator.randrange(depth)) for _ in range(2))
     template, combine = generator.choice(
         [
-            *((f"({{}} {symbol} {{}})", operator.and_) for symbol in ("&", "&&", "and", "*")),
-            *((f"({{}} {symbol} {{}})", operator.or_) for symbol in ("|", "||", "or")),
-            *((f"({symbol}{{}})", lambda value, _: not value) for symbol in ("~", "!", "not ")),
-            ("(({} != 0) + ({} != 0) == 1)", operator.xor),
+            *((f"({{}} {symbol} {{}})", lambda *values: all(values)) for symbol in ("&", "&&", "and")),
+            *((f"({{}} {symbol} {{}})", lambda *values: any(values)) for symbol in ("|", "||", "or")),
+            *(
+                (f"({symbol}{{}})", lambda value, _: None if value is None else not value)
+                for symbol in ("~", "!", "not ")
+            ),
+            ("({} * {})", lambda *values: None if None in values else all(values)),
+            ("(({} != 0) + ({} != 0) == 1)", lambda first, second: bool(first) != bool(second)),
         ]
     )
     return template.format(left_text, right_text), lambda event: combine(left(event), right(event))

@@ -16,14 +16,28 @@ def test_accumulators_and_awkward_arrays_are_scaled():
     assert not view.unscaled_paths
 
 
-def test_transformation_applies_to_the_scaled_outputs():
+def test_recomputed_float_is_not_scaled_even_if_it_is_equal():
+    source = create_view(lambda: {"yield": float("2.5"), "sumw": float("10")})
+    view = source.transform_outputs(lambda outputs: outputs | {"yield": outputs["yield"] * 10 / outputs["sumw"]})
+    assert view.scaled_outputs == {"yield": 2.5, "sumw": 15}
+
+
+def test_only_outputs_that_a_transformation_keeps_are_scaled():
     def add_efficiency(outputs):
         counts = outputs["output"]
         counts["efficiency"] = counts["passed"] / counts.pop("all")
+        counts["shape"] /= counts["shape"].sum()
         return counts
 
-    source = create_view(lambda: {"output": {"all": 20, "passed": 4, "runs": {1}}, "columns": {"x"}})
+    def create_outputs():
+        histograms = {name: hist.Hist.new.Reg(1, 0, 1).Double().fill([0.5] * 4) for name in ("kept", "shape")}
+        return {"output": {"all": 20, "passed": 4, "runs": {1}, **histograms}, "columns": {"x"}}
+
+    source = create_view(create_outputs)
     assert source.scaled_outputs["output"]["all"] == 30
     view = source.transform_outputs(add_efficiency, ("output",))
-    assert view.scaled_outputs == {"passed": 6, "efficiency": pytest.approx(0.2), "runs": {1}}
-    assert (view.outputs["passed"], view.unscaled_paths, source.outputs["output"]["all"]) == (4, [("runs",)], 20)
+    estimates = view.scaled_outputs
+    assert (estimates["passed"], estimates["efficiency"]) == (6, pytest.approx(0.2))
+    assert [estimates[name].values().item() for name in ("kept", "shape")] == [6, 1]
+    assert view.unscaled_paths == [("runs",), ("shape",), ("efficiency",)]
+    assert (view.outputs["passed"], source.outputs["output"]["all"]) == (4, 20)

@@ -75,7 +75,7 @@ def _apply_operation(function: np.ufunc, *operands: _Operand) -> _Operand:
 
 
 def _convert_to_mask(operand: _Operand) -> _Operand:
-    """A condition on an absent object is false."""
+    """A condition on an absent object has no value, like its negation, until it is combined with another."""
     mask = apply_elementwise(np.logical_and, operand.values, ak.Array(~operand.is_absent))
     return _create_operand(ak.fill_none(mask, False, axis=-1))
 
@@ -84,16 +84,24 @@ def _combine_conditions(function: np.ufunc, *operands: _Operand) -> _Operand:
     return _create_operand(apply_elementwise(function, *(_convert_to_mask(operand).values for operand in operands)))
 
 
-def _apply_operator(operator: ast.operator, *operands: _Operand) -> _Operand:
-    """The flag of an absent object is a false condition beside `|`. In arithmetic it gives no value."""
-    if isinstance(operator, ast.BitOr):
-        operands = tuple(_convert_to_mask(operand) if operand.is_boolean else operand for operand in operands)
-    return _apply_operation(_OPERATORS[type(operator)], *operands)
+def _has_condition(node: ast.expr) -> bool:
+    return any(isinstance(item, _CONDITIONS) for item in ast.walk(node))
+
+
+def _apply_operator(node: ast.BinOp, *operands: _Operand) -> _Operand:
+    """`&` and `|` combine any booleans as conditions. `+` counts conditions, but adds flags like other values."""
+    are_conditions = (
+        isinstance(node.op, ast.BitAnd | ast.BitOr) or (isinstance(node.op, ast.Add) and _has_condition(child))
+        for child in (node.left, node.right)
+    )
+    pairs = zip(operands, are_conditions, strict=True)
+    values = (_convert_to_mask(item) if is_condition and item.is_boolean else item for item, is_condition in pairs)
+    return _apply_operation(_OPERATORS[type(node.op)], *values)
 
 
 def _invert_operand(node: ast.expr, operand: _Operand, *, is_condition: bool) -> _Operand:
     if operand.is_boolean:
-        return _combine_conditions(np.logical_not, operand)
+        return _apply_operation(np.logical_not, operand)
     if is_condition:
         raise ValueError(f"{ast.unparse(node)} inverts the bits of a number, so it is no condition; negate with !")
     return _apply_operation(np.invert, operand)
@@ -133,8 +141,8 @@ def _compile_comparison(node: ast.Compare) -> Evaluate:
 
     def compare(events: ak.Array) -> _Operand:
         pairs = zip(node.ops, itertools.pairwise(operand(events) for operand in operands), strict=True)
-        results = (_convert_to_mask(_apply_operation(_OPERATORS[type(operator)], *pair)) for operator, pair in pairs)
-        return functools.reduce(functools.partial(_combine_conditions, np.logical_and), results)
+        results = (_apply_operation(_OPERATORS[type(operator)], *pair) for operator, pair in pairs)
+        return functools.reduce(functools.partial(_apply_operation, np.logical_and), results)
 
     return compare
 
@@ -158,7 +166,7 @@ def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
             ast.UnaryOp(ast.Invert(), ast.UnaryOp(ast.UAdd(), ast.UnaryOp(ast.Invert(), operand)))  # _NOT_TRANSLATION
             | ast.UnaryOp(ast.Not(), operand)
         ):
-            return _compile_call(partial(_combine_conditions, np.logical_not), [operand], is_condition=True)
+            return _compile_call(partial(_apply_operation, np.logical_not), [operand], is_condition=True)
         case ast.UnaryOp(ast.Invert(), operand):
             return _compile_call(partial(_invert_operand, node, is_condition=is_condition), [operand])
         case ast.UnaryOp(operator, operand):
@@ -166,7 +174,7 @@ def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
         case ast.BinOp(left, ast.BitOr(), right) if is_condition:
             return _compile_call(partial(_combine_conditions, np.logical_or), [left, right], is_condition=True)
         case ast.BinOp(left, binary_operator, right) if type(binary_operator) in _OPERATORS:
-            return _compile_call(partial(_apply_operator, binary_operator), [left, right])
+            return _compile_call(partial(_apply_operator, node), [left, right])
         case ast.BoolOp(boolean_operator, operands):
             combine = partial(_combine_conditions, _OPERATORS[type(boolean_operator)])
             return _compile_call(lambda *values: functools.reduce(combine, values), operands, is_condition=True)
@@ -174,7 +182,7 @@ def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
             return _compile_comparison(node)
         case ast.Subscript(operand, ast.Constant(int(index))):
             return _compile_call(partial(_reduce_lists, lambda lists: ak.firsts(lists[:, index:]), operand), [operand])
-        case ast.Call(ast.Name("count"), [operand]) if any(isinstance(item, _CONDITIONS) for item in ast.walk(operand)):
+        case ast.Call(ast.Name("count"), [operand]) if _has_condition(operand):
             raise ValueError("count counts all objects; use sum to count those that pass a condition")
         case ast.Call(ast.Name(name), [operand], []) if name in _REDUCERS:
             reduce = partial(_reduce_lists, partial(_REDUCERS[name], axis=-1), operand)

@@ -19,7 +19,7 @@ from livehist.model.scaling import convert_regular_array
 from livehist.model.user_classes import has_own_addition
 from livehist.model.view import View
 from livehist.outputs.column import Column
-from livehist.outputs.conversion.histograms import ACCUMULATOR_CLASSES
+from livehist.outputs.conversion.histograms import ACCUMULATOR_CLASSES, WEIGHTED_MEAN_FLAG
 from livehist.outputs.conversion.values import index_histogram_list
 from livehist.outputs.extrema import Extremum, TopK
 from livehist.outputs.user_instances import UnmergedInstances, get_state
@@ -197,13 +197,9 @@ def is_histogram(value: Any) -> bool:
     return isinstance(value, bh.Histogram)
 
 
-def _has_mean_storage(histogram: Any) -> bool:
-    return issubclass(histogram.storage_type, bh.storage.Mean)
-
-
 def lacks_variances(histogram: Any) -> bool:
     """The `Mean` storage has variances after a weighted fill, but they count each unit of weight as an entry."""
-    return not histogram._variance_known and (_has_mean_storage(histogram) or histogram.variances() is None)
+    return WEIGHTED_MEAN_FLAG in vars(histogram) or (not histogram._variance_known and histogram.variances() is None)
 
 
 def get_axis_label(axis: Any) -> str:

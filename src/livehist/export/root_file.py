@@ -37,15 +37,24 @@ _NO_ERRORS = uproot.writing.identify.to_TString("HIST")  # ROOT cannot draw NaN 
 _LABELLED_AXIS_BITS = 3  # kAlphanumeric and kCanExtend. Without them, hadd adds bins by position.
 
 
+def _has_labels(axis: Any) -> bool:
+    return not axis.traits.ordered or isinstance(axis, bh.axis.Boolean)
+
+
+def _needs_third_labels(axes: Sequence[Any]) -> bool:
+    """Return whether hadd would have to match the labels of a third axis, which it mistakes for those of the second."""
+    return len(axes) == 3 and _has_labels(axes[2]) and (axes[2].traits.growth or any(map(_has_labels, axes[:2])))
+
+
 def _rank_split_axis(axis: Any) -> tuple[bool, int]:
     """The size of a growing axis depends on the data, and exports that hadd adds must be split alike."""
-    return axis.traits.ordered and not isinstance(axis, bh.axis.Boolean), 0 if axis.traits.growth else axis.size
+    return not _has_labels(axis), 0 if axis.traits.growth else axis.size
 
 
 def _label_overflow_bins(axes: Sequence[Any], bins: Any) -> list[Any]:
     """Turn each filled overflow bin of a category axis into a category. hadd would drop it, or add it to another."""
     labelled_axes = list(axes)
-    for index, axis in enumerate(axes):
+    for index, axis in enumerate(axes[:2]):
         if (
             not axis.traits.ordered
             and axis.traits.overflow
@@ -58,10 +67,11 @@ def _label_overflow_bins(axes: Sequence[Any], bins: Any) -> list[Any]:
 
 def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: int) -> Iterator[tuple[str, Any, Any]]:
     """Yield slices that ROOT can hold, with one directory level per removed axis. Category axes are removed first."""
-    if len(axes) <= max_axis_count:
+    if len(axes) <= max_axis_count and not _needs_third_labels(axes):
         yield name, axes, bins
         return
     index = min(range(len(axes)), key=lambda index: _rank_split_axis(axes[index]))
+    index = 2 if len(axes) == max_axis_count else index
     axis, other_axes = axes[index], [*axes[:index], *axes[index + 1 :]]
     labels = list_bin_labels(axis) or [f"bin_{number}" for number in (axis if axis.traits.growth else range(axis.size))]
     labels = ["underflow"] * axis.traits.underflow + labels + ["overflow"] * axis.traits.overflow
@@ -98,8 +108,9 @@ def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: s
         _set_members(model, {"fOption": _NO_ERRORS})
     for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
         if labels := list(deduplicate_names(label or _EMPTY_LABEL for label in list_bin_labels(axis))):
+            bits = 0 if member == "fZaxis" else _LABELLED_AXIS_BITS
             labelled_axis = uproot.to_writable(build_category_histogram(dict.fromkeys(labels, 0))).member("fXaxis")
-            model.member(member).members.update(fLabels=labelled_axis.member("fLabels"), fBits2=_LABELLED_AXIS_BITS)
+            model.member(member).members.update(fLabels=labelled_axis.member("fLabels"), fBits2=bits)
     return model
 
 

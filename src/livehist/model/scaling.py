@@ -4,7 +4,7 @@ import contextlib
 import copy
 import numbers
 import sys
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple, Self
 
@@ -136,6 +136,49 @@ class OutputScaler:
             return None
         fields = np.array([self._samples.get(name, DatasetSample()) for name in names], float).T
         return DatasetSample(*fields.reshape(len(fields), -1, *[1] * (histogram.ndim - 1 - index)))
+
+
+def _are_equal(first: Any, second: Any) -> bool:
+    if type(first) is not type(second):
+        return False
+    if isinstance(first, bh.Histogram):
+        first_bins, second_bins = (np.asarray(item.view(flow=True)).tobytes() for item in (first, second))
+        return first.axes == second.axes and first_bins == second_bins
+    if isinstance(first, list | tuple):
+        return len(first) == len(second) and all(map(_are_equal, first, second))
+    return is_additive(first) and np.array_equal(convert_regular_array(first), convert_regular_array(second))
+
+
+def _iter_floats(value: Any) -> Iterator[float]:
+    if isinstance(value, float):
+        yield value
+    for item in value.values() if isinstance(value, dict) else ():
+        yield from _iter_floats(item)
+
+
+class EstimateSelector:
+    """Finds what a function has kept of `outputs`, its argument. A recomputed float is not kept, even if equal."""
+
+    def __init__(self, outputs: Any) -> None:
+        self._float_by_id = {id(value): value for value in _iter_floats(outputs)}
+
+    def select_estimates(self, result: Any, original: Any, estimate: Any) -> tuple[Any, list[Path]]:
+        """Return `result` with `estimate` wherever it has kept `original`, and the paths of everything else."""
+        unscaled_paths = []
+
+        def select_item(value: Any, original: Any, estimate: Any, path: Path) -> Any:
+            if estimate is not original and isinstance(value, dict) and isinstance(original, dict):
+                selected = copy.copy(value)
+                for key, item in value.items():
+                    selected[key] = select_item(item, original.get(key), estimate.get(key), (*path, key))
+                return selected
+            is_recomputed = isinstance(value, float) and id(value) not in self._float_by_id
+            if estimate is not original and not is_recomputed and _are_equal(value, original):
+                return estimate
+            unscaled_paths.append(path)
+            return value
+
+        return select_item(result, original, estimate, ()), unscaled_paths
 
 
 def _align_moments(moments: Any, histogram: Any) -> Any:

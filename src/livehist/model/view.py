@@ -1,9 +1,10 @@
 """The snapshot of a query that users see."""
 
 import copy
+import operator
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cached_property
+from functools import cached_property, reduce
 from typing import Any, NamedTuple
 
 from pyroaring import BitMap
@@ -78,7 +79,7 @@ class View:
         self._build_outputs = build_outputs
         self._build_moments = build_moments
         self._splits_by_chunk = splits_by_chunk or {}
-        self._source: tuple[View, Callable[[Any], Any], tuple[Any, ...]] | None = None
+        self._select_estimates: Callable[[], tuple[Any, list[tuple[Any, ...]]]] | None = None
 
     @cached_property
     def outputs(self) -> Any:
@@ -96,15 +97,24 @@ class View:
         return self._scaling[1]
 
     def transform_outputs(self, function: Callable[[Any], Any], path: tuple[Any, ...] = ()) -> "View":
-        """Return a view whose outputs are `function` of these, which it may modify. It also applies to the estimates.
+        """Return a view whose outputs are `function` of these, which it may modify.
 
-        `function` returns the output at `path`, or something that it computes from that output.
+        Only what `function` returns unchanged from the output at `path` has estimates: a ratio must not be scaled.
         """
+        from livehist.model.scaling import EstimateSelector  # It loads boost-histogram.
+
         view, source = copy.copy(self), copy.copy(self)
         for name in ("outputs", "_scaling"):
             for item in (view, source):
                 vars(item).pop(name, None)
-        view.outputs, view._source = function(self._build_outputs()), (source, function, path)
+        selector = EstimateSelector(outputs := self._build_outputs())
+
+        def select_estimates() -> tuple[Any, list[tuple[Any, ...]]]:
+            items = (reduce(operator.getitem, path, item) for item in (source.outputs, source.scaled_outputs))
+            return selector.select_estimates(result, *items)
+
+        view.outputs = result = function(outputs)
+        view._select_estimates = select_estimates
         return view
 
     @cached_property
@@ -113,10 +123,8 @@ class View:
 
         if self.event_count == sum((sizes := self.dataset_sizes).values()):
             return self.outputs, []
-        if self._source is not None:  # `function` need not be linear: it may divide by a sum of weights.
-            source, function, path = self._source
-            paths = [item[len(path) :] for item in source.unscaled_paths if item[: len(path)] == path]
-            return function(source.scaled_outputs), paths
+        if self._select_estimates is not None:
+            return self._select_estimates()
         split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
         samples = {
             name: DatasetSample.from_counts(

@@ -56,9 +56,10 @@ def test_result_equals_that_of_one_chunk(analysis):
     assert convert_to_lists(join_shards(shards_of_chunks[0]).outputs.to_user()) == expected
 
 
-def test_values_of_single_events_are_not_summed():
+@pytest.mark.parametrize(("empty_shape", "shape"), [(0, 1), ((0, 2), (1, 2)), (0, (1, 2)), ((0, 2), (2, 2))])
+def test_values_of_selected_events_are_not_summed(empty_shape, shape):
     with pytest.raises(OutputError, match="shape of a summed array"):
-        merge_randomly([np.zeros(0), np.ones(1), np.ones(1)], random.Random(0))
+        merge_randomly([np.zeros(empty_shape), np.ones(shape), np.ones(shape)], random.Random(0))
 
 
 def create_tree():

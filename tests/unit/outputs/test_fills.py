@@ -108,7 +108,8 @@ def test_continuous_axis_grows_in_fast_fills(low_thresholds, axis, coordinate):
 def read_state(histogram):
     bins = np.asarray(histogram.view(flow=True))
     # Only the patched fill records that a `Mean` storage has weights.
-    attributes = vars(histogram) | ({"_variance_known": None} if histogram.storage_type is bh.storage.Mean else {})
+    flags = {"_variance_known": None, "_has_weights": None} if histogram.storage_type is bh.storage.Mean else {}
+    attributes = vars(histogram) | flags
     return repr(histogram.axes), [vars(axis) for axis in histogram.axes], attributes, bins.shape, bins.tobytes()
 
 

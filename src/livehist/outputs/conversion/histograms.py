@@ -52,6 +52,9 @@ _STORAGE_NAME_BY_TYPE = {
     type(bh.Histogram(storage=getattr(bh.storage, name)())._hist): name for name in STORAGE_BY_NAME
 }
 _VARIANCE_FLAG = "_variance_known"
+# The attribute of a `Mean` histogram that was filled with weights, whose squares it lacks. boost-histogram's own flag
+# does not tell: it is kept by such a fill, and cleared by every addition.
+WEIGHTED_MEAN_FLAG = "_has_weights"
 _ROW_WINDOW_LENGTH = 4 * SEGMENT_LENGTH
 
 
@@ -203,6 +206,8 @@ def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
     check_size(8 * max(field_count * math.prod([axis.extent for axis in histogram.axes]), row_length))
     attributes = vars(histogram).copy()
     is_variance_known = bool(attributes.pop(_VARIANCE_FLAG, True))
+    if storage_name == "Mean":
+        is_variance_known = not attributes.pop(WEIGHTED_MEAN_FLAG, False)
     orders = [
         dict(zip(user_axis, iter_orders(rank), strict=False)) if axis.growth else {}
         for axis, user_axis in zip(axes, histogram.axes, strict=True)
@@ -285,6 +290,8 @@ def build_histogram(node: HistogramNode) -> Any:
     histogram = histogram_class(*map(_build_axis, node.axes, categories), storage=getattr(bh.storage, node.storage)())
     vars(histogram).clear()
     vars(histogram).update(decode_plain(node.attributes), **{_VARIANCE_FLAG: node.is_variance_known})
+    if node.storage == "Mean" and not node.is_variance_known:
+        vars(histogram)[WEIGHTED_MEAN_FLAG] = True
     for axis, user_axis in zip(node.axes, histogram.axes, strict=True):
         vars(user_axis).clear()  # The constructor of hist.Hist adds default labels.
         vars(user_axis).update(decode_plain(axis.attributes))

@@ -16,6 +16,7 @@ from boost_histogram._utils import cast
 from boost_histogram.histogram import _fill_cast
 
 from livehist.environment.library_patches import UnsupportedInputError, is_patching_enabled
+from livehist.outputs.conversion.histograms import WEIGHTED_MEAN_FLAG
 from livehist.outputs.fills.filler import Filler, broadcast_scalars, collapse_constant_strings, is_array
 from livehist.outputs.fills.sparse_storage import (
     CORE_SLOT,
@@ -31,6 +32,7 @@ MIN_GROWING_BIN_COUNT = 512
 
 _initialize_stock: Any = bh.Histogram.__init__
 _fill_stock: Any = bh.Histogram.fill
+_compute_stock: Any = bh.Histogram._compute_inplace_op
 
 
 @functools.wraps(_initialize_stock)
@@ -73,8 +75,16 @@ def _fill_histogram(self: Any, *values: Any, weight: Any = None, sample: Any = N
             return self
     _fill_stock(self, *broadcast_scalars(storage, coordinates), weight=weight, sample=sample, threads=threads)
     if type(storage) is bh._core.hist.any_mean and weight is not None and np.any(np.asarray(weight) != 1):
-        self._variance_known = False  # This storage lacks the sum of squared weights, but the library does not say so.
+        vars(self)[WEIGHTED_MEAN_FLAG] = True
     return self
+
+
+@functools.wraps(_compute_stock)
+def _compute_in_place(self: Any, name: str, other: Any) -> Any:
+    result = _compute_stock(self, name, other)
+    if isinstance(other, bh.Histogram) and WEIGHTED_MEAN_FLAG in vars(other):
+        vars(self)[WEIGHTED_MEAN_FLAG] = True
+    return result
 
 
 def _get_storage_type(self: Any) -> Any:
@@ -89,6 +99,7 @@ def _get_storage_type(self: Any) -> Any:
 _REPLACEMENT_BY_NAME = {
     "__init__": _initialize_histogram,
     "fill": _fill_histogram,
+    "_compute_inplace_op": _compute_in_place,
     "_hist": property(materialize_storage, CORE_SLOT.__set__),
     # Constructors and fills use these three, which need no bins.
     "ndim": property(lambda self: CORE_SLOT.__get__(self).rank()),

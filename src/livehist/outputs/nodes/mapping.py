@@ -260,10 +260,10 @@ AnyNode = (
 def _is_identity(node: Node, other: Node) -> bool:
     """Return whether `node` is None, or is empty and lacks the type of `other`, as for a chunk without selected events.
 
-    An array of one item is more likely the values of one selected event than a sum, so an empty one does not fit it.
+    An array of one row is more likely the values of one selected event than a sum, so an empty one does not fit it.
     """
     if isinstance(node, ArrayNode) and isinstance(other, ArrayNode):
-        return node.shape[:1] == (0,) and other.total.length > 1
+        return set(node.shape) == {0} and other.shape[:1] > (1,) and other.total.length > 0
     if isinstance(node, SequenceNode) and not node.length:
         if not node.is_column:
             return isinstance(other, DictNode) and other.container == "list_accumulator"
