@@ -159,3 +159,24 @@ def test_mean_storage_with_weights_has_unknown_errors(tmp_path, hadd_path):
     program = "import ROOT; f = ROOT.TFile('a.root'); p = f.Get('profile'); print(p.GetBinContent(1), p.GetBinError(1))"
     output = subprocess.check_output([hadd_path.with_name("python"), "-c", program], cwd=tmp_path, timeout=100)
     np.testing.assert_equal(list(map(float, output.split())), [2, np.nan])
+
+
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+@pytest.mark.parametrize(
+    "paths",
+    [
+        [("signal", "muons")],
+        [("signal", "other")],
+        pytest.param(
+            [("signal", "other"), ("data", "other")],
+            marks=pytest.mark.xfail(raises=subprocess.CalledProcessError, reason="hadd takes them for one RNTuple"),
+        ),
+    ],
+)
+def test_nested_rntuples_do_not_affect_other_tables_in_hadd(tmp_path, hadd_path, paths):
+    outputs = {directory: {name: Column(ak.Array([[{"Muon.PT": 1.5}]]))} for directory, name in paths}
+    merged = merge_exports(tmp_path, hadd_path, [outputs | {"muons": Column(ak.Array([[{"pt": 2.5}]]))}] * 2)
+    assert merged["muons"].arrays()["values"].tolist() == [[{"pt": 2.5}]] * 2
+    for path in paths:
+        copy = merged["%2F".join(["livehist", "mergeable", *path])]
+        assert copy.arrays()["values"].tolist() == [[{"Muon%2EPT": 1.5}]] * 2

@@ -164,7 +164,7 @@ def write_root_file(view: View, path: Path) -> None:
             if is_histogram(value):
                 _write_histogram(file, name, value, title_suffix)
             elif isinstance(value, ak.Array) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufV"):
-                copy_names += write_table(file, name, value)
+                copy_names += write_table(file, name, value, outputs)
             else:
                 file[name] = format_json(value)
         counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}

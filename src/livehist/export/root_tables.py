@@ -1,8 +1,9 @@
 """Writes arrays as RNTuples or TTrees that hadd can merge. See journal/root-export.md."""
 
+import json
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Any
 
 import awkward as ak
@@ -80,7 +81,15 @@ def _encode_name(name: str) -> str:
     return _RESERVED_CHARACTER.sub(lambda match: f"%{ord(match[0]):02X}", name)
 
 
-def write_table(file: Any, name: str, values: Any) -> list[str]:
+def _encode_field_names(records: ak.Array) -> ak.Array:
+    def encode_node(node: dict[str, Any]) -> dict[str, Any]:
+        return node | {"fields": list(map(_encode_name, node["fields"]))} if node.get("fields") else node
+
+    form, length, buffers = ak.to_buffers(records)
+    return ak.from_buffers(json.loads(form.to_json(), object_hook=encode_node), length, buffers)
+
+
+def write_table(file: Any, name: str, values: Any, output_names: Container[str]) -> list[str]:
     """Write one entry per item of `values` to `file`, a writable uproot directory. Return the name of any copy."""
     records = ak.transform(_replace_unwritable_type, ak.Array(values))
     if not isinstance(records.type.content, ak.types.RecordType):
@@ -95,9 +104,13 @@ def write_table(file: Any, name: str, values: Any) -> list[str]:
         if len(records):
             tree.extend(columns)
         return []
-    write_rntuple(file, name, [records])
     if "/" not in name:
+        write_rntuple(file, name, [records])
         return []
     copy_name = _encode_name(f"{METADATA_DIRECTORY}/mergeable/{name}")
-    write_rntuple(file, copy_name, [ak.Array({_encode_name(field): column for field, column in columns.items()})])
+    write_rntuple(file, copy_name, [_encode_field_names(records)])
+    if name.rpartition("/")[2] in output_names:  # hadd would merge the top directory's table of that name twice.
+        file[name] = json.dumps({"table": copy_name})
+    else:
+        write_rntuple(file, name, [records])
     return [copy_name]
