@@ -129,6 +129,19 @@ def test_glob_at_an_xrootd_proxy_is_refused(require_program):
             get_backend(proxy.url).list_directory(proxy.url, None)
 
 
+def test_open_file_at_a_proxy_does_not_hide_its_replacement(require_program):
+    with start_xrootd_server(require_program) as origin:
+        config = f"ofs.osslib libXrdPss.so\npss.origin {origin.url.split('/')[2]}\n"
+        with start_xrootd_server(require_program, config) as proxy:
+            url = proxy.url + write_values(origin.directory / "a.root", 1.0).name
+            old_handle = get_backend(url).open_file(url)
+            expected = write_values(origin.directory / "b.root", 2.0).read_bytes()
+            os.utime(origin.directory / "b.root", (2e9, 2e9))
+            os.replace(origin.directory / "b.root", origin.directory / "a.root")
+            assert read_whole_file(url) == expected
+            old_handle.close()
+
+
 def test_file_behind_a_cache_is_not_taken_for_replaced(require_program):
     with start_xrootd_server(require_program) as origin:
         expected = write_values(origin.directory / "a.root", 1.0).read_bytes()

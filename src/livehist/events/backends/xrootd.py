@@ -35,6 +35,7 @@ IDLE_CLOSE_SECONDS = 2.0
 REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
 
 _ERROR_RESPONSE = 400  # errErrorResponse
+_IS_CACHE = 0x80  # kXR_attrCache
 _IS_PROXY = 0x200  # kXR_attrProxy
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
@@ -90,9 +91,15 @@ def _is_replaced(file: Any, status: Any) -> bool:
         return False
     if path_status.size != status.size:
         return True
-    # A server without change times may not report real IDs. A cache mixes those of its origin and of its own copy.
-    has_other_id = bool(status.ctime and path_status.ctime and path_status.id != status.id)
-    return has_other_id and not _request_host_type(location) & _IS_PROXY
+    has_other_id = bool(path_status.id != status.id)
+    has_other_times = (path_status.modtime, path_status.ctime) != (status.modtime, status.ctime)
+    if not (status.ctime and path_status.ctime and (has_other_id or has_other_times)):
+        return False  # A server without change times may not report real IDs or times.
+    if not (host_type := _request_host_type(location)) & _IS_PROXY:
+        return has_other_id
+    # A plain proxy gives all files one ID. A cache, which older servers do not declare, mixes the IDs and times of its
+    # origin and of its own copy.
+    return not (has_other_id or host_type & _IS_CACHE)
 
 
 class XrootdFile:
