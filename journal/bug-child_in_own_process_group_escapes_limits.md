@@ -7,8 +7,8 @@ query.
 
 **Cause.** Children were found only by their process group.
 
-**Fix.** The executor and the template are child subreapers, so every descendant stays in their process tree. The
-worker measures and signals that tree, and the template kills whatever an ended executor leaves to it. Making `setpgid`
+**Fix.** The template is a child subreaper, and each executor marks its descendants through a resource limit that Linux
+does not enforce. The worker measures and signals them, and the template kills those of an ended executor. Making `setpgid`
 a no-op was rejected: `timeout` would then signal the executor's own group.
 
 **Test.** `tests/cluster/test_executor_limits.py`.

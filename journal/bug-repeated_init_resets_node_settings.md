@@ -9,6 +9,6 @@ and made skims unreadable.
 
 **Fix.** `init` records what it generated under `secrets/`, and merges three ways by key. A key that both the
 operator and the topology have changed is refused before anything is written. Directories of 188a457 have no such
-record, so there a key with a default counts as edited if it differs from that default.
+record, so there any difference in a key that a topology can set is refused.
 
 **Test.** `tests/unit/test_repeated_init.py`.

@@ -1,6 +1,7 @@
 """An executor's limits and its end cover all its descendants, and every kind of file."""
 
 import functools
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -92,6 +93,40 @@ def test_numba_directory_counts_as_scratch_space(cluster):
         run_query(cluster, fill_numba_directory)
     walk_state = functools.partial(os.walk, cluster.state_directory)
     wait_until(lambda: not any(name.endswith(".filler") for _, _, names in walk_state() for name in names))
+
+
+def wait_for_background_process(events):
+    pid = int(subprocess.check_output("sleep 0.5 >/dev/null & echo $!", shell=True))
+    start_time = time.monotonic()
+    while os.path.exists(f"/proc/{pid}") and time.monotonic() < start_time + 30:
+        time.sleep(0.05)
+    return {time.monotonic() < start_time + 30}
+
+
+def test_background_process_is_reaped_while_its_analysis_runs(cluster):
+    assert run_query(cluster, wait_for_background_process) == {True}
+
+
+def keep_orphan(events):
+    path = Path(os.environ["TMPDIR"], "done")
+    subprocess.run(["setsid", "--fork", "sh", "-c", 'sleep 1; touch "$0"', path], check=True)
+    deadline = time.monotonic() + 30
+    while not path.exists() and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return {path.exists()}
+
+
+def test_orphan_runs_for_as_long_as_its_executor(cluster):
+    assert run_query(cluster, keep_orphan) == {True}
+
+
+def use_manager(events):
+    with multiprocessing.Manager() as manager:
+        return sum(manager.list([1, 2]))
+
+
+def test_multiprocessing_can_create_its_sockets(cluster):
+    assert run_query(cluster, use_manager) == 3
 
 
 UNPRIVILEGED_PROGRAM = """

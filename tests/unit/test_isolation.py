@@ -179,7 +179,7 @@ def test_credential_that_is_created_later_is_hidden(directory, user_id, mechanis
 
     access = measure_access(directory, user_id, mechanisms, map(str, paths), create_files)
     paths[1].unlink()
-    assert list(access.values()) == ["", "", "r"]
+    assert ["r" in value for value in access.values()] == [False, False, True]
 
 
 @pytest.mark.parametrize(

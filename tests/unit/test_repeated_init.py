@@ -40,7 +40,8 @@ def test_edits_are_kept_while_the_topology_changes(tmp_path, forget_generated_co
     master_path = edit_config(tmp_path, "master-head-a", retention_seconds=60.0)
     if forget_generated_configs():
         edit_config(tmp_path, "worker-node", listen_address="0.0.0.0:7406")
-        del settings["listen_address"]
+        del settings["listen_address"], settings["slot_count"]
+        worker_path.write_text(worker_path.read_text().replace("slot_count = 3\n", ""))
     for workers in (["node"], [], ["node"]):
         initialize_cluster(build_topology({"a": workers, "b": []}), tmp_path)
     worker, master = load_config(worker_path), load_config(master_path)
@@ -60,6 +61,21 @@ def test_conflicting_edit_is_refused_and_nothing_is_written(tmp_path, forget_gen
     for slot_count in (3, 5):
         initialize_cluster(build_topology({"a": [WorkerSpec(host="node", slot_count=slot_count)]}), tmp_path)
     assert load_config(path).slot_count == 5
+
+
+@pytest.mark.parametrize("settings", [{"metrics_host": "0.0.0.0"}, {"state_directory": "/large"}])
+def test_setting_that_may_come_from_an_unrecorded_topology_is_neither_kept_nor_reset(tmp_path, settings):
+    initialize_cluster(build_topology({"a": []}, **settings), tmp_path)
+    shutil.rmtree(tmp_path / "secrets")
+    with pytest.raises(InvalidRequestError, match=r"(metrics_\w+|state_directory) differs"):
+        initialize_cluster(build_topology({"a": []}), tmp_path)
+
+
+def test_absent_configuration_of_a_known_node_is_reported(tmp_path, caplog):
+    initialize_cluster(build_topology({"a": []}), tmp_path)
+    shutil.rmtree(tmp_path / "nodes/submaster-a")
+    initialize_cluster(build_topology({"a": [], "b": []}), tmp_path)
+    assert [record.args for record in caplog.records] == [("submaster-a",)]
 
 
 def describe_nodes(configs, role):

@@ -10,8 +10,13 @@ from livehist.errors import InvalidRequestError
 
 T = TypeVar("T", bound=NodeConfig)
 
-# Without a record of what `init` generated, these keys count as unedited. So do those without a default.
-_GENERATED_KEYS = {"tls", "etcd"}
+# Without a record of what `init` generated, the keys that connect the nodes count as unedited, a difference in those
+# that a topology can set is a conflict, and all others count as edited.
+_CONNECTION_KEYS = {"admin_token", "etcd", "master_addresses", "site", "site_names", "submaster_addresses", "tls"}
+_TOPOLOGY_KEYS = {
+    *("address", "listen_address", "metrics_host", "metrics_port", "external_etcd", "package_index"),
+    *("state_directory", "storage_roots", "slot_count", "execution_log"),
+}
 
 
 def merge_edited_settings(path: Path, edited: T, previous: T | None, generated: T) -> T:
@@ -20,15 +25,14 @@ def merge_edited_settings(path: Path, edited: T, previous: T | None, generated: 
     `previous` is the earlier result of the topology, or None if that was not recorded.
     """
     values: dict[str, Any] = {}
-    for field in msgspec.structs.fields(generated):
-        key = field.name
+    for key in generated.__struct_fields__:
         edited_value, new_value = getattr(edited, key), getattr(generated, key)
         if previous is not None:
             old_value = getattr(previous, key)
-        elif field.required or (key in _GENERATED_KEYS and new_value is not None):
+        elif key in _CONNECTION_KEYS:
             old_value = edited_value
         else:
-            old_value = field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
+            old_value = msgspec.UNSET if key in _TOPOLOGY_KEYS else new_value
         if key == "hidden_paths":
             values[key] = list(dict.fromkeys([*new_value, *edited_value]))
         elif edited_value in (old_value, new_value):

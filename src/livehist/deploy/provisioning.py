@@ -1,5 +1,6 @@
 """`livehist cluster init`: writes everything that the machines of a topology need."""
 
+import logging
 from collections.abc import Collection
 from pathlib import Path
 
@@ -12,6 +13,8 @@ from livehist.deploy.topology import Topology, TopologyPlanner
 from livehist.errors import InvalidRequestError
 from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
+
+logger = logging.getLogger(__name__)
 
 _SYSTEMD_UNIT = """\
 [Unit]
@@ -82,9 +85,13 @@ def _find_current_or_removed(path: Path) -> Path | None:
 
 def _apply_edits(directory: ConfigDirectory, generated: NodeConfig) -> NodeConfig:
     """A node that returns to the topology has the edits from before its removal."""
-    if (path := _find_current_or_removed(directory.path / "nodes" / generated.name / "node.toml")) is None:
-        return generated
     previous_path = _find_current_or_removed(directory.get_generated_path(generated.name))
+    if (path := _find_current_or_removed(directory.path / "nodes" / generated.name / "node.toml")) is None:
+        if previous_path is not None:
+            logger.warning(
+                "nodes/%s/node.toml was absent; repeat any edits that its installed copy has", generated.name
+            )
+        return generated
     previous = decode_config(previous_path) if previous_path else None
     return merge_edited_settings(path, decode_config(path), previous, generated)
 

@@ -4,6 +4,7 @@ import ctypes
 import faulthandler
 import gc
 import mmap
+import multiprocessing
 import os
 import resource
 import signal
@@ -23,13 +24,14 @@ from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.sample_run import SampleRun
 from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel
-from livehist.system.descendants import adopt_orphans, list_children, list_descendants
+from livehist.system.descendants import adopt_orphans, list_children, list_descendants, mark_descendants, read_mark
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
 from livehist.system.memory import collapse_into_huge_pages, fill_heap
 
 _MAX_DESCRIPTOR_COUNT = 16
 _REAP_INTERVAL_SECONDS = 0.002
+_ORPHAN_INTERVAL_SECONDS = 0.1
 _REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor
 
 
@@ -78,7 +80,6 @@ class Template:
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
         self._killed_children: set[int] = set()
-        self._has_orphans = False
         self._template_pids: list[int] = []
         self._log_descriptor = None
         if self._settings.execution_log is not None:
@@ -95,7 +96,7 @@ class Template:
         self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
         try:
             while True:
-                while (self._killed_children or self._has_orphans) and not self._channel.wait_until_readable(0.1):
+                while not self._channel.wait_until_readable(_ORPHAN_INTERVAL_SECONDS):
                     self._reap_killed_children()
                 self._reap_killed_children()
                 self._serve_request()
@@ -160,7 +161,7 @@ class Template:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             set_parent_death_signal(signal.SIGKILL, self._pid)
             os.setpgid(0, 0)
-            adopt_orphans()
+            mark_descendants()
             self._channel.socket.close()
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
@@ -200,6 +201,9 @@ class Template:
         _limit_resources(settings.memory_limit_bytes, settings.scratch_limit_bytes + log_bytes)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
         numba_cache.set_cache_directory(numba_directory)
+        if isolation.MOUNT_NAMESPACE in self._mechanisms or self._inherited_paths:
+            # Its sockets would be under TMPDIR, where their paths exceed the limit of 107 bytes.
+            vars(multiprocessing.current_process())["_config"]["tempdir"] = str(access_rules.SHARED_MEMORY_DIRECTORY)
 
     def _send_shared_memory_directory(self, channel: BlockingChannel) -> None:
         is_private = isolation.MOUNT_NAMESPACE in self._mechanisms or self._inherited_paths
@@ -220,14 +224,13 @@ class Template:
         results = [os.waitpid(pid, os.WNOHANG) for pid in self._killed_children]
         exit_codes = {pid: os.waitstatus_to_exitcode(status) for pid, status in results if pid}
         self._killed_children -= exit_codes.keys()
-        if exit_codes or self._has_orphans:
-            self._kill_orphans()
+        self._reap_orphans()
         return exit_codes
 
-    def _kill_orphans(self) -> None:
-        """End what an executor has left behind. An orphan's own children are found by the next call."""
+    def _reap_orphans(self) -> None:
+        """Reap the orphans that have ended, and kill those whose executor has."""
         orphans = set(list_children(self._pid)).difference(self._children, self._killed_children, self._template_pids)
-        self._has_orphans = bool(orphans)
         for pid in orphans:
-            _kill_process_tree(pid)
+            if read_mark(pid) not in self._children:
+                _kill_process_tree(pid)
             os.waitpid(pid, os.WNOHANG)

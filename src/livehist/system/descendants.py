@@ -1,17 +1,35 @@
-"""The descendants of a process, in whichever process group or session they are."""
+"""The descendants of a process, in whichever process group or session they are.
+
+An orphan becomes a child of the nearest ancestor that adopts orphans, and its inherited mark tells whose it is.
+"""
 
 import glob
+import os
+import resource
 from contextlib import suppress
 from pathlib import Path
 
 from livehist.system.linux import set_process_option
 
 _PR_SET_CHILD_SUBREAPER = 36
+_RLIMIT_LOCKS = 10  # Linux does not enforce it, so it can hold any number.
 
 
 def adopt_orphans() -> None:
     """Become the parent of each descendant whose own parent ends. A fork does not inherit this."""
     set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def mark_descendants() -> None:
+    """Make `read_mark` return this process's ID for it and its later descendants."""
+    with suppress(ValueError):  # The hard limit is lower.
+        resource.setrlimit(_RLIMIT_LOCKS, (os.getpid(), resource.getrlimit(_RLIMIT_LOCKS)[1]))
+
+
+def read_mark(pid: int) -> int | None:
+    with suppress(OSError):
+        return resource.prlimit(pid, _RLIMIT_LOCKS)[0]
+    return None
 
 
 def list_children(pid: int) -> list[int]:
@@ -23,7 +41,11 @@ def list_children(pid: int) -> list[int]:
 
 
 def list_descendants(pid: int) -> list[int]:
+    """Includes the orphans that `pid` has marked and that its parent has adopted."""
     descendants = list_children(pid)
+    with suppress(OSError, IndexError):  # It has been reaped.
+        parent_pid = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
+        descendants += [other for other in list_children(parent_pid) if other != pid and read_mark(other) == pid]
     for descendant in descendants:
         descendants += list_children(descendant)
     return descendants

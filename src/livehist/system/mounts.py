@@ -3,7 +3,9 @@
 import glob
 import os
 import re
+import stat
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
@@ -79,7 +81,10 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
     ruled_paths = [path for path in rules.access_by_path if path.is_relative_to(_TEMPORARY_DIRECTORY)]
     ruled_names = {path.relative_to(_TEMPORARY_DIRECTORY).parts[0] for path in ruled_paths}  # Some may be absent.
     file_names -= ruled_names
-    link_entries(ruled_names.union(entry.name for entry in entries) - file_names)
+    link_entries({entry.name for entry in entries} - file_names)
+    for name in ruled_names.difference(entry.name for entry in entries):
+        with suppress(PermissionError):  # Such a kernel refuses the overlay too.
+            os.mknod(upper / name, stat.S_IFCHR, 0)  # A whiteout, which hides the host's later entry.
     _mount(str(_TEMPORARY_DIRECTORY), _HOST_TEMPORARY_DIRECTORY, _MS_BIND | _MS_REC)
     options = f"lowerdir={_TEMPORARY_DIRECTORY},upperdir={upper},workdir={work}".encode()
     try:
