@@ -158,6 +158,31 @@ def find_last_value(jets, cut):
 def test_unassigned_variable_raises():
     jets = ak.Array({"pt": [1.0, 9.0, 3.0]})
     for count, cut in itertools.product((0, 1), (2, 6)):
-        with pytest.raises(UnboundLocalError, match="last_"):
+        with pytest.raises(UnboundLocalError, match="local variable.* in line"):
             livehist.jit(find_last_value)(jets[:count], cut)
     assert [livehist.jit(find_last_value)(jets, cut) for cut in (2, 6)] == [3, 9]
+
+
+def test_comprehension_may_reuse_an_unassigned_name():
+    def sum_values(lists):
+        total = 0.0
+        for values in lists:
+            for value in values:
+                total += value
+            total += len([value for value in values if value > 30])
+        return total
+
+    assert livehist.jit(sum_values)(ak.Array([[], [50.0, 10.0]])) == 61
+
+
+def test_copy_of_an_unassigned_variable_raises_only_when_it_is_used():
+    def copy_last_value(values, is_used):
+        for value in values:
+            last_value = value
+        copy = last_value
+        return copy if is_used else 0
+
+    compiled = livehist.jit(copy_last_value)
+    assert (compiled(np.arange(3), True), compiled(np.arange(0), False)) == (2, 0)
+    with pytest.raises(UnboundLocalError):
+        compiled(np.arange(0), True)

@@ -12,55 +12,67 @@ from numba.extending import intrinsic
 def _check_assignment(_, is_assigned, name):  # type: ignore[no-untyped-def]
     def emit_check(context: Any, builder: Any, _: Any, values: Any) -> Any:
         with builder.if_then(builder.not_(values[0]), likely=False):
-            message = f"local variable {name.literal_value!r} is used before it has a value"
+            message = f"{name.literal_value} is used before it has a value"
             context.call_conv.return_user_exc(builder, UnboundLocalError, (message,))
         return context.get_dummy_value()
 
     return (types.none(types.boolean, name), emit_check) if isinstance(name, types.StringLiteral) else None
 
 
-def _list_read_variables(statement: Any) -> list[Any]:
+def _is_copy(statement: Any) -> bool:
+    return isinstance(statement, ir.Assign) and isinstance(statement.value, ir.Var)
+
+
+def _list_used_variables(statement: Any) -> list[Any]:
+    """A copy is no use: from Python 3.12 on, a comprehension saves and restores a variable that may be unassigned."""
     if not isinstance(statement, ir.Assign):
         return [] if isinstance(statement, ir.Del) else list(statement.list_vars())
-    value = statement.value
-    return [value] if isinstance(value, ir.Var) else list(value.list_vars()) if isinstance(value, ir.Expr) else []
+    return list(statement.value.list_vars()) if isinstance(statement.value, ir.Expr) else []
 
 
-def _find_unsafe_reads(blocks: Any) -> dict[int, list[Any]]:
-    """Return, by the `id` of a statement, the variables that it reads and that some path to it does not assign."""
+def _update_unassigned(statement: Any, unassigned: set[str]) -> None:
+    if _is_copy(statement) and statement.value.name in unassigned:
+        unassigned.add(statement.target.name)
+    elif isinstance(statement, ir.Assign):
+        unassigned.discard(statement.target.name)
+
+
+def _find_unsafe_uses(blocks: Any) -> tuple[dict[int, list[Any]], set[str]]:
+    """Return the variables that may lack a value when used, by the statement's `id`, and all that need flags."""
     graph = compute_cfg_from_blocks(blocks)
-    targets = {label: {item.target.name for item in block.find_insts(ir.Assign)} for label, block in blocks.items()}
-    unassigned: dict[int, set[str]] = {label: set() for label in blocks}  # At the start of each block.
-    unassigned[graph.entry_point()] = {name for names in targets.values() for name in names if name[0] != "$"}
-    pending = [graph.entry_point()]
+    names = {item.target.name for block in blocks.values() for item in block.find_insts(ir.Assign)}
+    unassigned_by_label: dict[int, set[str]] = {label: set() for label in blocks}  # At the start of each block.
+    unassigned_by_label[graph.entry_point()] = {name for name in names if not name.startswith("$")}
+    pending, variables_by_id, flagged_names = [graph.entry_point()], {}, set[str]()
     while pending:
-        label = pending.pop()
-        for successor, _ in graph.successors(label):
-            if names := unassigned[label] - targets[label] - unassigned[successor]:
-                unassigned[successor] |= names
-                pending.append(successor)
-    variables_by_id = {}
-    for label, block in blocks.items():
-        for statement in block.body:
-            if variables := [item for item in _list_read_variables(statement) if item.name in unassigned[label]]:
+        unassigned = unassigned_by_label[label := pending.pop()].copy()
+        for statement in blocks[label].body:
+            if variables := [item for item in _list_used_variables(statement) if item.name in unassigned]:
                 variables_by_id[id(statement)] = variables
-            if isinstance(statement, ir.Assign):
-                unassigned[label].discard(statement.target.name)
-    return variables_by_id
+                flagged_names.update(item.name for item in variables)
+            if _is_copy(statement) and statement.value.name in unassigned:
+                flagged_names.update([statement.value.name, statement.target.name])
+            _update_unassigned(statement, unassigned)
+        for successor, _ in graph.successors(label):
+            if not unassigned <= unassigned_by_label[successor]:
+                unassigned_by_label[successor] |= unassigned
+                pending.append(successor)
+    return variables_by_id, flagged_names
 
 
 def _build_check(variable: Any, flag: Any, location: Any) -> list[Any]:
+    description = "a local variable" if variable.is_temp else f"the local variable {variable.unversioned_name!r}"
     function, name, result = (variable.scope.redefine("$check", location) for _ in range(3))
     return [
         ir.Assign(ir.Global("check_assignment", _check_assignment, location), function, location),
-        ir.Assign(ir.Const(variable.unversioned_name, location), name, location),
+        ir.Assign(ir.Const(f"{description} in line {location.line}", location), name, location),
         ir.Assign(ir.Expr.call(function, [flag, name], (), location), result, location),
     ]
 
 
 @register_pass(mutates_CFG=False, analysis_only=False)
 class UnboundVariablePass(FunctionPass):
-    """Gives each variable that may be unassigned a flag, which is set when it is assigned and tested when read."""
+    """Gives each variable that may be unassigned a flag, which is set when it is assigned and tested when used."""
 
     _name = "livehist_unbound_variables"
 
@@ -69,11 +81,11 @@ class UnboundVariablePass(FunctionPass):
 
     def run_pass(self, state: Any) -> bool:
         blocks = state.func_ir.blocks
-        if not (variables_by_id := _find_unsafe_reads(blocks)):
+        variables_by_id, names = _find_unsafe_uses(blocks)
+        if not variables_by_id:
             return False
         entry = blocks[min(blocks)]
-        names = sorted({variable.name for variables in variables_by_id.values() for variable in variables})
-        flag_by_name = {name: entry.scope.redefine("$is_assigned", entry.loc) for name in names}
+        flag_by_name = {name: entry.scope.redefine("$is_assigned", entry.loc) for name in sorted(names)}
         for block in blocks.values():
             statements, block.body = block.body, []
             for statement in statements:
@@ -82,9 +94,11 @@ class UnboundVariablePass(FunctionPass):
                     block.body += _build_check(variable, flag_by_name[variable.name], location)
                 block.body.append(statement)
                 if isinstance(statement, ir.Assign) and statement.target.name in flag_by_name:
-                    block.body.append(
-                        ir.Assign(ir.Const(True, location), flag_by_name[statement.target.name], location)
+                    source_flag = (
+                        flag_by_name.get(getattr(statement.value, "name", "")) if _is_copy(statement) else None
                     )
+                    value = source_flag or ir.Const(True, location)
+                    block.body.append(ir.Assign(value, flag_by_name[statement.target.name], location))
         entry.body[:0] = [ir.Assign(ir.Const(False, entry.loc), flag, entry.loc) for flag in flag_by_name.values()]
         state.func_ir._definitions = ir_utils.build_definitions(blocks)
         return True

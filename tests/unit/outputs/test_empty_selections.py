@@ -89,3 +89,20 @@ def test_own_addition_can_use_its_default_factories():
     expected = fill_yields([row for rows in ROWS_OF_CHUNKS for row in rows])
     assert convert_to_lists(total.histograms) == convert_to_lists(expected.histograms)
     assert len(create_partial(expected).outputs.root.entries.popitem()[1].key) < 10_000
+
+
+class Numbering:
+    def __init__(self, key):
+        self.counts, self.indexes = defaultdict(lambda: 0.0), defaultdict(lambda: len(self.indexes))
+        self.counts[self.indexes[key]] += 1
+
+    def __iadd__(self, other):
+        for key, index in other.indexes.items():
+            self.counts[self.indexes[key]] += other.counts[index]
+        return self
+
+
+def test_factory_that_depends_on_its_instance_is_not_frozen():
+    assert merge_randomly([Numbering("a"), Numbering("a")], random.Random(0)).to_user().counts[5] == 0
+    with pytest.raises(KeyError):
+        merge_randomly([Numbering("a"), Numbering("b")], random.Random(0)).to_user()

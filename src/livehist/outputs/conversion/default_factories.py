@@ -1,10 +1,14 @@
 """The default factories of an instance's dicts, which its own addition may need. Each travels as the value it gives."""
 
 import base64
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from livehist.outputs.conversion.known_classes import load_class
 from livehist.outputs.nodes.mapping import AnyNode
+from livehist.outputs.user_instances import is_histogram_class
 
 _PREFIX = "value:"
 
@@ -18,6 +22,27 @@ class ValueFactory(NamedTuple):
         from livehist.outputs.partial import Partial  # That module imports the conversions.
 
         return Partial.decode(bytearray(base64.b85decode(self.text.removeprefix(_PREFIX)))).outputs.to_user()
+
+
+def _reads_no_state(factory: Any) -> bool:
+    """Return whether `factory` is a class, or a function that refers only to modules, classes and built-in names."""
+    if not isinstance(factory, FunctionType):
+        return isinstance(factory, type)
+    values = (factory.__globals__[name] for name in factory.__code__.co_names if name in factory.__globals__)
+    return not (factory.__closure__ or factory.__defaults__) and all(
+        isinstance(item, ModuleType | type) for item in values
+    )
+
+
+def _is_empty(value: Any) -> bool:
+    if isinstance(value, dict | list | tuple | set):
+        return all(map(_is_empty, value.values() if isinstance(value, dict) else value))
+    return not value.any() if isinstance(value, np.ndarray) and value.ndim else is_histogram_class(type(value))
+
+
+def is_constant_default(factory: Any, value: Any) -> bool:
+    """Return whether `value` can stand for all results of `factory`. That of `lambda: len(indexes)` cannot."""
+    return _reads_no_state(factory) or _is_empty(value)
 
 
 def encode_default(node: AnyNode) -> str:

@@ -16,7 +16,7 @@ from livehist.model.user_classes import has_own_addition
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.column import Column
 from livehist.outputs.conversion.columns import convert_column
-from livehist.outputs.conversion.default_factories import ValueFactory, encode_default
+from livehist.outputs.conversion.default_factories import ValueFactory, encode_default, is_constant_default
 from livehist.outputs.conversion.instance_groups import RANKS_KEY, SCALAR_CLASSES, SkeletonCodec, split_state
 from livehist.outputs.conversion.known_classes import get_class_name
 from livehist.outputs.conversion.library_items import restore_library_item, split_library_item
@@ -247,7 +247,11 @@ def _convert_factory(factory: Any, depth: int) -> str:
     if factory is None or isinstance(factory, ValueFactory):
         return "" if factory is None else factory.text
     try:
-        first, second = (encode_default(_convert_constant(factory(), 0, depth + _FACTORY_DEPTH)) for _ in range(2))
+        if not is_constant_default(factory, value := factory()):
+            return ""
+        first, second = (
+            encode_default(_convert_constant(item, 0, depth + _FACTORY_DEPTH)) for item in (value, factory())
+        )
     except MemoryError:  # The outcome must not depend on the machine.
         raise
     except Exception:  # The addition need not call it.
