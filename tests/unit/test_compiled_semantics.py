@@ -158,7 +158,7 @@ def find_last_value(jets, cut):
 def test_unassigned_variable_raises():
     jets = ak.Array({"pt": [1.0, 9.0, 3.0]})
     for count, cut in itertools.product((0, 1), (2, 6)):
-        with pytest.raises(UnboundLocalError, match="local variable.* in line"):
+        with pytest.raises(UnboundLocalError, match=r"local variable.* in line"):
             livehist.jit(find_last_value)(jets[:count], cut)
     assert [livehist.jit(find_last_value)(jets, cut) for cut in (2, 6)] == [3, 9]
 

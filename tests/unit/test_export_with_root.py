@@ -169,7 +169,9 @@ def test_mean_storage_with_weights_has_unknown_errors(tmp_path, hadd_path):
         [("signal", "other")],
         pytest.param(
             [("signal", "other"), ("data", "other")],
-            marks=pytest.mark.xfail(raises=subprocess.CalledProcessError, reason="hadd takes them for one RNTuple"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=subprocess.CalledProcessError, reason="hadd takes them for one RNTuple"
+            ),
         ),
     ],
 )
@@ -180,3 +182,12 @@ def test_nested_rntuples_do_not_affect_other_tables_in_hadd(tmp_path, hadd_path,
     for path in paths:
         copy = merged["%2F".join(["livehist", "mergeable", *path])]
         assert copy.arrays()["values"].tolist() == [[{"Muon%2EPT": 1.5}]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hadd adds the bins of a third axis by position")
+def test_hadd_adds_a_fixed_third_axis_by_label(tmp_path, hadd_path):
+    outputs_of_files = [
+        {"x": hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).StrCat(labels).Double().fill(0.5, 0.5, "a")}
+        for labels in (["a", "b"], ["b", "a"])
+    ]
+    assert list_filled_bins(merge_exports(tmp_path, hadd_path, outputs_of_files)["x"]) == {(1, 1, "a"): 2}

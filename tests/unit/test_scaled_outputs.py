@@ -4,6 +4,11 @@ import awkward as ak
 import hist
 import pytest
 
+from livehist.model.scaling import DatasetSample, OutputScaler
+from livehist.model.view import MIXED_PATHS_KEY
+from livehist.outputs.encoding.migration import migrate_version_2_moments
+from livehist.outputs.nodes.base import NoneNode
+from livehist.outputs.tree import Outputs
 from tests.unit.test_export import create_view
 
 
@@ -41,3 +46,12 @@ def test_only_outputs_that_a_transformation_keeps_are_scaled():
     assert [estimates[name].values().item() for name in ("kept", "shape")] == [6, 1]
     assert view.unscaled_paths == [("runs",), ("shape",), ("efficiency",)]
     assert (view.outputs["passed"], source.outputs["output"]["all"]) == (4, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 did not record which data set filled a key")
+def test_stored_output_of_version_2_is_not_scaled_by_another_datasets_factor():
+    moments = Outputs(migrate_version_2_moments(NoneNode())).to_user()
+    samples = {"data": DatasetSample(factor=10), "fakes": DatasetSample(factor=2)}
+    filled_by_data = {"fakes": 1.0}
+    scaled = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ())).scale_output(filled_by_data, None)
+    assert scaled["fakes"] in (1, 10)

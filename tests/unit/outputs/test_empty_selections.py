@@ -106,3 +106,8 @@ def test_factory_that_depends_on_its_instance_is_not_frozen():
     assert merge_randomly([Numbering("a"), Numbering("a")], random.Random(0)).to_user().counts[5] == 0
     with pytest.raises(KeyError):
         merge_randomly([Numbering("a"), Numbering("b")], random.Random(0)).to_user()
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="a factory that reads its instance cannot be sent as data")
+def test_own_addition_can_use_a_factory_that_depends_on_its_instance():
+    assert merge_randomly([Numbering("a"), Numbering("b")], random.Random(0)).to_user().counts == {0: 1, 1: 1}
