@@ -105,7 +105,8 @@ def test_drained_worker_stops_without_repeated_chunks_and_is_lost_until_it_is_dr
         cluster.restart_node("master-0")
         assert "Lost workers at cern: worker-cern-0, worker-cern-1\n" in run_command(cluster, "cluster", "status")
         client.drain_node("worker-cern-1")
-        assert client.get_cluster_status().sites[0].lost_workers == ["worker-cern-0"]
+        cluster.restart_node("master-0")
+        assert "Lost workers at cern: worker-cern-0\n" in run_command(cluster, "cluster", "status")
         client.drain_node("worker-cern-0")
         assert client.get_cluster_status().sites[0].lost_workers == []
 
@@ -146,8 +147,11 @@ def test_usage_and_query_list_name_the_owner(data_directory):
         info = other_client.submit(build_analysis(0), "sample").result(TIMEOUT).info  # It stores the shared modules.
         for _ in range(66):
             client.submit(build_analysis(0.5), "sample", chunk_size=1)
+        later_info = other_client.submit(build_analysis(0), "sample").result(TIMEOUT).info
         (usage,) = other_client.get_cluster_usage()
-        assert usage.stored_byte_count == info.stored_byte_count and usage.slot_seconds > 0
+        assert (
+            usage.stored_byte_count == info.stored_byte_count + later_info.stored_byte_count and usage.slot_seconds > 0
+        )
         (row,) = (line for line in run_command(cluster, "cluster", "usage").splitlines() if "user_a" in line)
         assert row.split()[-4:-2] == ["66", "0"]
         assert "user_a" in run_command(cluster, "query", "list")

@@ -166,6 +166,7 @@ def _patch_environment(world):
         patch("livehist.master.leader.MAX_EXPIRY_INTERVAL_SECONDS", 1.0),
         patch("livehist.master.queries.retention.get_time", lambda: get_time() + world.skipped_seconds),
         patch("livehist.control.job_errors.logger.error", raise_job_error),
+        patch("livehist.submaster.shard_gather.logger.error", raise_job_error),
         patch.object(Partial, "byte_count", property(get_nominal_size)),
         patch.multiple(logger, handlers=[TraceHandler(world)], propagate=False),
         *(patch(name, value) for name, value in world.scenario.limits.items()),

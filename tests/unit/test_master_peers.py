@@ -37,6 +37,21 @@ async def test_follower_stops_only_if_its_libraries_differ_from_both_other_maste
         await asyncio.wait_for(Peers(settings, SimpleNamespace(call=call)).check_leader_profiles(lambda: "leader"), 60)
 
 
+@run_with_virtual_clock
+async def test_profile_is_checked_before_a_term_until_a_peer_has_matched_it():
+    async def call(address, message, timeout):
+        return Response(PeerState([], {"vector": versions.pop()}), b"")
+
+    versions = ["1", "2", "1", "1"]
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"vector": "2"})
+    peers = Peers(settings, SimpleNamespace(call=call))
+    with pytest.raises(VersionMismatchError, match="vector"):
+        await peers.check_own_profile()
+    for _ in range(2):
+        await peers.check_own_profile()
+    assert versions == []
+
+
 @pytest.mark.xfail(
     strict=True, raises=TimeoutError, reason="journal/bug-reelected_leader_calls_reachable_site_missing.md"
 )

@@ -29,6 +29,7 @@ class Peers:
         self._network = network
         self._report_times: dict[str, float] = {}  # By site.
         self._resigned_at = -math.inf
+        self._has_matching_peer = False  # Whether another master has reported this one's profile.
 
     def record_report(self, site: str) -> None:
         self._report_times[site] = get_time()
@@ -38,21 +39,27 @@ class Peers:
         return PeerState(sites, self._settings.profile)
 
     async def check_leader_profiles(self, get_leader_address: Callable[[], str | None]) -> None:
-        """Raise `VersionMismatchError` if all other masters share another profile, since no site could attach here.
-
-        A leader that differs from the other masters may be the updated one, so it alone stops no follower.
-        """
+        """Compare profiles once with each new leader. One that alone differs may be the updated master."""
         checked_address = self._settings.address
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            if (address := get_leader_address()) in (None, checked_address, self._settings.address):
-                continue
-            states = await self._fetch_peer_states()
-            profiles = [state.profile for state in states if state]
-            if profiles and len(profiles) == len(states):
-                if all(profile == profiles[0] for profile in profiles):
-                    check_profile(self._settings.profile, profiles[0], f"the leader {address}")
+            address = get_leader_address()
+            if address and address not in (checked_address, self._settings.address) and await self._compare_profiles():
                 checked_address = address
+
+    async def check_own_profile(self) -> None:
+        """Run before a term. Only a restart changes a profile, so a failover does not wait for the old leader here."""
+        if not self._has_matching_peer:
+            await self._compare_profiles()
+
+    async def _compare_profiles(self) -> bool:
+        """Raise `VersionMismatchError` if all other masters share another profile. Return whether all have answered."""
+        states = await self._fetch_peer_states()
+        profiles = [state.profile for state in states if state]
+        self._has_matching_peer |= self._settings.profile in profiles
+        if profiles and profiles.count(profiles[0]) == len(states):
+            check_profile(self._settings.profile, profiles[0], "every other master")
+        return len(profiles) == len(states)
 
     async def check_isolation(self, machine: MasterMachine) -> None:
         """Raise `NotLeaderError` once a site has reached only other masters for `ISOLATION_TIMEOUT_SECONDS`.

@@ -148,6 +148,7 @@ class MasterServer:
         return replication.ReplicatedBlobStore(self._blobs, self._network, address, master_addresses, term)
 
     async def _start_leader(self, leader: Leader) -> None:
+        await self._peers.check_own_profile()
         await leader.load()
         await self._election.wait_for_lease_start()
         await leader.start()

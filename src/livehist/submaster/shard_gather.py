@@ -46,6 +46,8 @@ async def perform_round(machine: SubmasterMachine, network: Network, round_: Rou
                 "round %s was aborted: workers %s failed or are unreachable", round_.id, sorted(failed_workers)
             )
     except Exception as error:  # No worker is at fault. If the outputs cannot be summed, their merge reports that.
+        if not isinstance(error, LivehistError):
+            logger.error("round %s raised an unexpected exception", round_.id, exc_info=error)
         logger.info("job %s continues with direct deliveries: %s", round_.job_id, error)
         machine.packetizer.disable_rounds(round_.job_id)
         machine.packetizer.abort_round(round_, (), get_time())
