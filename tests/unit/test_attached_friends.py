@@ -26,6 +26,7 @@ def list_files(names, is_explicit=False, entry_counts=(5, 5, 5)):
         ("tt.root tt_1.root tt_2.root", "f/tt_friend.root f/tt_1_friend.root f/tt_2_friend.root", {}),
         ("2017/nano_2 2017/nano_10 2018/nano_2", "sf_v2/2017_02 sf_v2/2017_10 sf_v2/2018_02", {}),
         ("a/1_2 b/2_1", "z/1_2 y/2_1", {}),
+        ("run1/tree_2 run2/tree_1", "bdt_2_run1 bdt_1_run2", {"is_explicit": True}),
         ("dy/job7 tt/job8", "dy/bdt_job8 tt/bdt_job7", {"is_explicit": True}),
         ("run1/job2 run2/job1", "sf/job2_run1 sf/job1_run2", {}),
         ("a b c", "z x y", {"entry_counts": (1, 2, 3)}),
@@ -48,6 +49,11 @@ def test_files_are_paired_by_evidence_or_explicit_order(names, friend_names, opt
 def test_ambiguous_pairs_are_refused(friend_names, is_explicit, message):
     with pytest.raises(livehist.RegistrationError, match=message):
         pair_files(list_files("0 1", is_explicit), "f", list_files(friend_names, is_explicit))
+
+
+def test_positions_that_contradict_a_shared_label_pair_nothing():
+    with pytest.raises(livehist.RegistrationError, match="one by one"):
+        pair_files(list_files("run1/tree_2 run2/tree_1"), "f", list_files("bdt_2_run1 bdt_1_run2"))
 
 
 def read_friend_values(tree, friend_tree):

@@ -37,17 +37,19 @@ class ListedFiles(NamedTuple):
         constant = dict(set.intersection(*(set(Counter(tokens).items()) for tokens in token_lists)))
         return [tuple(token for token in tokens if token not in constant) for tokens in token_lists]
 
-    def list_labeled_numbers(self) -> list[Hashable]:
-        """Return the distinctive tokens of each name in sorted order, and its numbers with the word before them."""
+    def list_labels(self) -> list[frozenset[tuple[str, str]]]:
+        """Return each name's numbers with the word before them, without the pairs that all names share."""
         pair_sets = [
             {(word, number) for (_, word), (number, _) in itertools.pairwise(_TOKEN.findall(file.name)) if number}
             for file in self.files
         ]
         shared_pairs = set.intersection(*pair_sets)
-        return [
-            (*sorted(tokens), frozenset(pair for pair in pairs - shared_pairs if pair[0]))
-            for tokens, pairs in zip(self.list_distinctive_tokens(), pair_sets, strict=True)
-        ]
+        return [frozenset(pair for pair in pairs - shared_pairs if pair[0]) for pairs in pair_sets]
+
+    def list_labeled_numbers(self) -> list[Hashable]:
+        """Return the distinctive tokens of each name in sorted order, and its labels."""
+        items = zip(self.list_distinctive_tokens(), self.list_labels(), strict=True)
+        return [(*sorted(tokens), labels) for tokens, labels in items]
 
     def list_pattern_indexes(self) -> list[int | None]:
         """Return the index of the first pattern that names each file. A glob's matches have none."""
@@ -65,6 +67,17 @@ def _pair_by_keys(
     """Return the friend's file for each main file, or none unless both sides have the same distinct keys."""
     keys, file_by_key = list_keys(main), dict(zip(list_keys(friend), friend.files, strict=True))
     return [file_by_key[key] for key in keys] if Counter(keys) == Counter(file_by_key.keys()) else []
+
+
+def _pair_by_positions(main: ListedFiles, friend: ListedFiles) -> list[FileRecord]:
+    """Return no pairs if a word that both sides use, such as "run", would label different numbers in one of them."""
+    pairing = _pair_by_keys(main, friend, ListedFiles.list_distinctive_tokens)
+    labels_by_name = {file.name: labels for file, labels in zip(friend.files, friend.list_labels(), strict=True)}
+    for labels, file in zip(main.list_labels(), pairing, strict=False):
+        shared_words = dict(labels).keys() & dict(labels_by_name[file.name]).keys()
+        if any(word in shared_words for word, _ in labels ^ labels_by_name[file.name]):
+            return []
+    return pairing
 
 
 def _list_misalignments(main: ListedFiles, name: str, friend_files: Sequence[FileRecord]) -> list[str]:
@@ -86,7 +99,7 @@ def pair_files(main: ListedFiles, name: str, friend: ListedFiles) -> list[FileRe
     raise_problems(_list_misalignments(main, name, by_base_name))
     # Words tell the numbers of run1/job2 and job2_run1 apart. Without them, only their positions do.
     by_labels = _pair_by_keys(main, friend, ListedFiles.list_labeled_numbers)
-    by_tokens = by_labels or _pair_by_keys(main, friend, ListedFiles.list_distinctive_tokens)
+    by_tokens = by_labels or _pair_by_positions(main, friend)
     rules = ListedFiles.list_pattern_indexes, ListedFiles.list_entry_counts
     pairings = list(filter(None, [by_base_name, by_tokens, *(_pair_by_keys(main, friend, rule) for rule in rules)]))
     aligned = [pairing for pairing in pairings if not _list_misalignments(main, name, pairing)]
