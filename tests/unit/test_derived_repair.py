@@ -205,3 +205,15 @@ def test_file_does_not_move_from_one_draining_node_to_another():
     stores.advance(10)
     assert set(stores.manifest_files[0].replicas) == {"a1", "a2"}
     assert stores.machine.is_needed("a1")
+
+
+def test_saved_file_returns_to_its_recorded_replica_once_that_has_space():
+    stores = FakeStores("a0 a1 a2")
+    stores.saved_files = [file := stores.write_file("a0 a1")]
+    stores.erase_disks("a1")
+    stores.full_roots.add("a1")
+    stores.advance(40)
+    assert stores.list_intact_roots(file.name) == ["a0", "a2"]
+    stores.full_roots.clear()
+    stores.advance(100)
+    assert stores.list_intact_roots(file.name) == ["a0", "a1"]

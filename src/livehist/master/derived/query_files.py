@@ -119,4 +119,11 @@ class QueryFiles:
             name = self.held_names_by_root[root]
             reason = "has not been replaced" if audit.list_holders(name) else "has no intact, reachable source"
             obstacles.append(f"the copy of {name} on {root} {reason}")
-        return obstacles
+        vacant_roots = {  # The records of saved files never change, so a substitute for a full node is temporary.
+            root
+            for file in audit.inventory.saved_files
+            if file.name in self.moved
+            for root in file.replicas
+            if file.name not in audit.names_by_root.get(root, {file.name})
+        }
+        return obstacles + [f"{root} lacks its saved files" for root in sorted(vacant_roots - placement.draining_roots)]
