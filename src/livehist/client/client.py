@@ -353,7 +353,8 @@ class Client:
         if not isinstance(older_than, timedelta) or older_than < timedelta(0):
             raise InvalidRequestError(f"older_than must be a non-negative datetime.timedelta, not {older_than!r}")
         owner = None if user is None else check_string("user", user)
-        request = messages.DeleteOldQueries(older_than.total_seconds(), owner)
+        request = messages.DeleteOldQueries(age_seconds := older_than.total_seconds(), owner)
+        request.client_cutoff = time.time() - age_seconds if age_seconds else None
         result = self._connection.call(request).get_message(messages.DeletedQueries)
         _warn_if_unreadable(result.unreadable_count, "deleted")
         return result.deleted_count

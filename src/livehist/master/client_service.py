@@ -148,10 +148,12 @@ class ClientService:
                 await query.set_reader(reader, may_read, commit)
             case messages.DeleteQuery(query_id):
                 await self._table.delete_query(await get_own_query(query_id), commit)
-            case messages.DeleteOldQueries(age_seconds, owner):
+            case messages.DeleteOldQueries(age_seconds, owner, client_cutoff):
                 if user != catalog.ADMIN_USER and owner not in (None, user):
                     raise AuthenticationError("only the administrator may delete another user's queries")
-                return await self._table.delete_old_queries(user if owner is None else owner, time.time() - age_seconds)
+                cutoff = time.time() - age_seconds
+                cutoff = cutoff if client_cutoff is None else min(cutoff, client_cutoff)
+                return await self._table.delete_old_queries(user if owner is None else owner, cutoff)
             case messages.CreateToken():
                 await self._tokens.create_token(user, message.user, message.token, commit)
             case messages.RevokeTokens():

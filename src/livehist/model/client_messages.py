@@ -189,10 +189,14 @@ class DeleteQuery(Mutation):
 
 
 class DeleteOldQueries(Mutation):
-    """Delete the queries of `user`, by default the caller, that ended over `age_seconds` ago."""
+    """Delete the queries of `user`, by default the caller, that ended over `age_seconds` ago.
+
+    `client_cutoff` is that time on the client's clock. The earlier of it and the leader's applies.
+    """
 
     age_seconds: float
     user: str | None = None
+    client_cutoff: float | None = None
 
 
 class DeletedQueries(Message):

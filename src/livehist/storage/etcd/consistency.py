@@ -5,8 +5,9 @@ import contextlib
 import ssl
 from collections.abc import Mapping, Sequence
 
-from livehist.errors import UnavailableError
+from livehist.errors import ProtocolError, UnavailableError
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, decode_entries
+from livehist.storage.metadata.record_checksum import CheckedRecords
 from livehist.tasks import cancel_tasks, run_all
 
 
@@ -35,13 +36,34 @@ class MemberStore(EtcdStore):
         raise UnavailableError(f"only {member_count} of {len(tasks)} etcd members confirm the keys {list(entries)}")
 
 
+def _is_intact(entries: dict[str, bytes]) -> bool:
+    with contextlib.suppress(ProtocolError):
+        return bool(CheckedRecords(entries))
+    return False
+
+
 async def is_member_corrupt(endpoint: str, peer_endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> bool:
-    """Return whether both peers have equal entries, and the member at `endpoint` has others. Needs all three."""
-    stores = [MemberStore([member], ssl_context) for member in (endpoint, *peer_endpoints)]
+    """Return whether the member at `endpoint` should be replaced from its peers. Needs all three members.
+
+    A snapshot can spread a corruption to a second member, so a majority counts only if it matches its checksum.
+    """
+    local, *peers = stores = [MemberStore([member], ssl_context) for member in (endpoint, *peer_endpoints)]
     try:
-        revision = min(await run_all(store.read_revision() for store in stores))
-        local_entries, peer_entries = await run_all(store.get_prefix("", revision) for store in stores[:2])
-        return local_entries != peer_entries and peer_entries == await stores[2].get_prefix("", revision)
+        revision = min(await run_all(peer.read_revision() for peer in peers))
+        # Only a member that has rejected the others' transactions can be behind now.
+        local_entries = await local.get_prefix("", min(revision, await local.read_revision()))
+        first_entries = await peers[0].get_prefix("", revision)
+        is_intact = _is_intact(local_entries)
+        if is_intact and local_entries == first_entries:
+            return False
+        peer_entries = [first_entries, await peers[1].get_prefix("", revision)]
     finally:
         for store in stores:
             await store.close()
+    corrupt_peers = [
+        peer for peer, entries in zip(peer_endpoints, peer_entries, strict=True) if not _is_intact(entries)
+    ]
+    if not corrupt_peers:
+        return not is_intact or peer_entries[0] == peer_entries[1]
+    # Of two corrupt members, one rejoins at a time, since that needs the other's vote.
+    return not is_intact and len(corrupt_peers) == 1 and endpoint < corrupt_peers[0]

@@ -298,13 +298,13 @@ class EtcdMember:
             )
 
     async def _compare_databases(self) -> None:
-        """Make this member rejoin once its database differs from that of both peers."""
+        """Make this member rejoin once its peers show that its database is corrupt."""
         delay, peer_endpoints = _MONITOR_INTERVAL_SECONDS, [peer.endpoint for peer in self._peers]
         while True:
             await asyncio.sleep(delay)
             try:
                 if await is_member_corrupt(self._member.endpoint, peer_endpoints, self._client_context):
-                    logger.error("the database of etcd member %s differs from that of both peers", self._member.name)
+                    logger.error("the database of etcd member %s is corrupt", self._member.name)
                     return await self._state_file.update_state(phase=Phase.STALE)
                 delay = _COMPARISON_INTERVAL_SECONDS
             except OSError:  # A member is down or still starting.
