@@ -104,6 +104,7 @@ def create_labelled_outputs(rows):
         "2d": new.Reg(2, 0, 2).StrCat([], growth=True).Weight().fill(x, labels, weight=0.5),
         "3d": new.StrCat([], growth=True).IntCat([], growth=True).Reg(2, 0, 2).Double().fill(labels, numbers, x),
         "fixed": new.StrCat(["b", "a"]).Reg(2, 0, 2).Double().fill(labels, x),
+        "unbounded": new.StrCat([], growth=True).Var([-np.inf, 0, 1, np.inf]).Double().fill(labels, x),
         "growing z": new.Reg(2, 0, 2).Reg(1, 0, 2).StrCat([], growth=True).Double().fill(x, x, labels),
         "fixed z": new.Reg(2, 0, 2).Reg(1, 0, 2).StrCat(["b", "a"]).Double().fill(x, x, labels),
         "growing x": new.StrCat([], growth=True).Reg(2, 0, 2).StrCat(["b", "a"]).Double().fill(regions, x, labels),

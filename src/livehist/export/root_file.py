@@ -31,6 +31,7 @@ from livehist.export.root_tables import write_table
 from livehist.model.view import EventRange, MissingRange, View
 from livehist.outputs.conversion.histograms import get_edges
 
+_MAX_EDGE_BESIDE_LABELS = 1e300  # When hadd merges by label, it finds each numeric bin from its center.
 _OVERFLOW_LABEL = "(other)"
 _EMPTY_LABEL = "(empty)"
 _NO_ERRORS = uproot.writing.identify.to_TString("HIST")  # ROOT cannot draw NaN errors.
@@ -79,10 +80,10 @@ def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: 
         yield from _split_histogram(f"{name}/{label}", other_axes, slice_bins, max_axis_count)
 
 
-def _build_numeric_axis(axis: Any) -> Any:
+def _build_numeric_axis(axis: Any, max_edge: float) -> Any:
     edges = get_edges(axis) if axis.size else [0, 1]
     if isinstance(axis, bh.axis.Variable) or getattr(axis, "transform", None) is not None:
-        return hist.axis.Variable(edges, label=get_axis_label(axis))
+        return hist.axis.Variable(np.nan_to_num(edges, posinf=max_edge, neginf=-max_edge), label=get_axis_label(axis))
     return hist.axis.Regular(len(edges) - 1, edges[0], edges[-1], label=get_axis_label(axis))
 
 
@@ -97,7 +98,8 @@ def _set_members(model: Any, members: dict[str, Any]) -> None:
 def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
     """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
     axes = _label_overflow_bins(axes, bins)
-    histogram: Any = hist.Hist(*map(_build_numeric_axis, axes), storage=storage, name=title)
+    max_edge = _MAX_EDGE_BESIDE_LABELS if any(map(_has_labels, axes[:2])) else np.inf
+    histogram: Any = hist.Hist(*(_build_numeric_axis(axis, max_edge) for axis in axes), storage=storage, name=title)
     starts = [int(not axis.traits.underflow) for axis in axes]
     region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))
     root_bins = np.asarray(histogram.view(flow=True))
@@ -128,9 +130,8 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
         axes, bins = [bh.axis.Integer(0, 1, underflow=False, overflow=False)], bins.reshape(1)
     storage = histogram.storage_type() if bins.dtype.names else bh.storage.Double()
     is_profile = histogram.kind == "MEAN"
-    if (
-        lacks_variances(histogram) and not is_profile
-    ):  # Without fSumw2, ROOT would report the square root of each bin as its error.
+    # Without fSumw2, ROOT would report the square root of each bin as its error.
+    if lacks_variances(histogram) and not is_profile:
         storage, values = bh.storage.Weight(), bins
         bins = np.zeros(values.shape, [("value", float), ("variance", float)])
         bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
