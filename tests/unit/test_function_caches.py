@@ -240,3 +240,14 @@ def test_large_cached_object_that_the_client_has_used_is_loaded_once_and_gets_it
 def test_recursive_cached_function_reaches_the_depth_of_a_plain_process(project):
     source = "count = functools.cache(lambda depth: depth and 1 + count(depth - 1))\ndef process(_): return count(300)"
     assert project.compute_outputs(project.load_module(PRELUDE + source)) == 900
+
+
+def test_change_to_a_cached_path_in_an_installed_package_is_shipped(project):
+    analysis = project.load_module("""
+        import functools, numpy, pathlib
+        get_config = functools.cache(lambda: {"table": pathlib.Path(numpy.__file__)})
+        def process(events): return {get_config()["table"].name}
+    """)
+    config = analysis.__globals__["get_config"]()
+    config["table"] = config["table"].with_name("version.py")
+    assert project.compute_outputs(analysis) == {"version.py"}

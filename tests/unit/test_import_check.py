@@ -54,6 +54,18 @@ Channel = enum.IntEnum("Channel", NAMES)
 @functools.cache
 def get_first(names=tuple(NAMES)): return names[0]
 def read_default(events): return {get_first()}
+TOTALS = [[0] for _ in NAMES]
+TOTAL_BY_NAME = dict(zip(NAMES, TOTALS))
+def read_linked(events): return {NAMES[0]: int(TOTALS[0] is TOTAL_BY_NAME[NAMES[0]])}
+class Slotted:
+    __slots__ = ("names", "counts")
+    def __init__(self): self.names, self.counts = NAMES, COUNTS
+    def get_parts(self): return self.names, self.counts
+HOLDERS = [Slotted().get_parts, (lambda names, counts: lambda: (names, counts))(NAMES, COUNTS)]
+def describe_holders(events): return {repr([(get_parts()[0], get_parts()[1] is COUNTS) for get_parts in HOLDERS])}
+LETTERS = frozenset("abcdefgh")
+WEIGHTS = [ord(name) for name in LETTERS]
+def read_zipped(events): return dict(zip(LETTERS, WEIGHTS))
 def read_table(events): return {NAMES[0]: TABLE[0, 0]}
 def read_compiled(events): return {NAMES[0]: get_code(0)}
 def read_enum(events): return {NAMES[0]: Channel(1).value}
@@ -64,10 +76,10 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("config.py", SET_ORDER_MODULE)
     script = """
         import livehist, config
-        for analysis in (config.describe_orders, config.describe_parts):
+        for analysis in (config.describe_orders, config.describe_parts, config.describe_holders):
             expected = analysis(None)
             print(livehist.run_local(analysis, "events.root").outputs == expected)
-        for name in ('locked', 'table', 'compiled', 'enum', 'default'):
+        for name in ('locked', 'table', 'compiled', 'enum', 'default', 'linked', 'zipped'):
             analysis = getattr(config, f'read_{name}')
             try:
                 livehist.run_local(analysis, "events.root")
@@ -77,8 +89,16 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
-    assert output.startswith("True\nTrue\n")
-    for name in ("config.LOCKED", "config.TABLE", "compiled into <lambda>", "config.Channel", "config.get_first"):
+    assert output.startswith("True\n" * 3)
+    assert "shares with another variable" in output
+    for name in (
+        "config.LOCKED",
+        "config.TABLE",
+        "compiled into <lambda>",
+        "config.Channel",
+        "config.get_first",
+        "config.LETTERS",
+    ):
         assert f"{name} has another value" in output
 
 

@@ -1,5 +1,9 @@
 """Known cases in which a query differs from a single process. The README lists them."""
 
+import os
+import subprocess
+import sys
+
 import pytest
 
 from livehist.errors import QueryFailedError
@@ -60,3 +64,35 @@ def test_file_that_only_c_code_looks_for_is_refused(project):
     analysis = project.load_cell("import ctypes\ndef process(_): return [ctypes.CDLL(None).access(b'scale.json', 0)]")
     with pytest.raises(QueryFailedError, match="was not shipped"):
         project.compute_outputs(analysis)
+
+
+@pytest.mark.xfail(strict=True, reason="digests compare contents, and all sentinels have the same")
+def test_other_sentinel_in_a_cached_result_is_shipped(project):
+    analysis = project.load_module("""
+        import functools
+        LOOSE, TIGHT = object(), object()
+        get_config = functools.cache(lambda: {"cut": LOOSE})
+        def process(events): return [get_config()["cut"] is TIGHT]
+    """)
+    analysis.__globals__["get_config"]()["cut"] = analysis.__globals__["TIGHT"]
+    assert project.compute_outputs(analysis) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a used buffer cannot be told from a changed table that is too large to send")
+def test_large_cached_buffer_may_have_been_used_on_the_client(project):
+    analysis = project.load_module("""
+        import functools, numpy
+        get_buffer = functools.cache(lambda: numpy.zeros(300_000))
+        def process(events): get_buffer()[0] = len(events); return get_buffer()[0]
+    """)
+    analysis([1])
+    assert project.compute_outputs(analysis) == 30
+
+
+@pytest.mark.xfail(strict=True, reason="a module's list gets the client's order, and a new set has the executor's")
+def test_list_from_a_set_may_be_paired_with_the_same_set_in_a_function(project):
+    source = "CODES = list(map(ord, set('abcdefgh')))\ndef process(_): return dict(zip(set('abcdefgh'), CODES))"
+    project.write_file("analysis.py", source)
+    script = "import analysis, livehist; print(livehist.run_local(analysis.process, 'events.root').outputs['a'])"
+    environment = os.environ | {"PYTHONHASHSEED": "1"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "97\n"

@@ -19,6 +19,12 @@ def test_only_rounding_is_ignored(wrap, dtype):
     rounded = np.where(np.isfinite(table) & (table != 0), np.nextafter(table, 2 * table), table)
     assert are_equal(wrap(table), wrap(rounded))
     changed = table.copy()
-    changed[0, 5] *= 1.1
+    changed[0, 5] *= 1.01
     for other in (changed, table[[0, 2, 1, 3]], -table, table * np.array(1.001, dtype)):
         assert not are_equal(wrap(table), wrap(other))
+
+
+def test_rounding_of_small_arrays_is_ignored():
+    table = {run: np.full(3, run + 0.5) for run in range(100)}
+    assert are_equal(table, {run: np.nextafter(array, np.inf) for run, array in table.items()})
+    assert not are_equal(table, table | {7: table[8]})

@@ -16,9 +16,9 @@ import numpy as np
 
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.frozen_values import compute_current_keys
-from livehist.executor.value_merging import ValueMerger
+from livehist.executor.value_merging import ValueMerger, list_links
 from livehist.executor.withheld_inputs import WithheldInputGuard
-from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
 from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import list_package_names
@@ -91,11 +91,22 @@ class ImportCheck:
         client_values = self._load_client_values() if differences else {}
         unchecked += [variable for variable in differences if variable not in client_values]
         has_changes = self._replace_values({key: client_values[key] for key in differences if key in client_values})
+        if has_changes:
+            self._check_links(differences)
         for variable in unchecked:
             if not self._is_equivalent(variable, self._values[variable], expectations[variable], has_changes):
                 if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
                 variable.set_value(ChangedValueThatCannotBePickled())
+
+    def _check_links(self, differences: list[Variable]) -> None:
+        """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
+        client_values = {key: value for key, value in self._load_client_values().items() if key in self._values}
+        values = [variable.get_value() for variable in client_values]
+        if list_links(values, self.package_names) != list_links(list(client_values.values()), self.package_names):
+            raise self.build_refusal(
+                f"an object that {' or '.join(map(str, differences))} shares with another variable"
+            )
 
     def _replace_values(self, client_values: Mapping[Variable, Any]) -> bool:
         """Return whether a value has changed by more than rounding, paths or the state of a library's object."""
@@ -117,8 +128,19 @@ class ImportCheck:
         for function, key in compute_current_keys().items() if has_changes else ():
             if key != keys[function]:
                 raise self.build_refusal(f"a global that the import compiled into {function.__qualname__}")
+        self._check_sets(merger.reordered_lengths if has_changes else set())
         self.cached_functions = list(filter(has_plain_entries, self._values.values()))
         return has_changes
+
+    def _check_sets(self, reordered_lengths: set[int]) -> None:
+        """A set keeps the executor's order, so the analysis must not pair it with a sequence that was built from it."""
+        for item in self._expected.variables if reordered_lengths - {0, 1} else ():
+            variable = Variable(item.module_name, item.path)
+            is_own = item.is_named and item.library_name is None
+            for part in list_reachable_objects(self._values.get(variable) if is_own else None):
+                is_candidate = isinstance(part, set | frozenset) and len(part) in reordered_lengths - {0, 1}
+                if is_candidate and not all(isinstance(member, int | float) for member in part):
+                    raise self.build_refusal(f"the order of the set in {variable}", "replace it by a sorted list")
 
     def has_summary(self, value: Any, summary: ValueSummary) -> bool:
         return are_equal_summaries(summary, summarize_value(value, self.directories, self.package_names))

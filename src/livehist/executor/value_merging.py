@@ -4,20 +4,25 @@ The equal parts keep their identity, their links to other state, and this machin
 """
 
 import argparse
+import functools
 import os
 import sys
 import tempfile
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterable
 from pathlib import PurePath
-from types import SimpleNamespace
+from types import CellType, FunctionType, MethodType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from livehist.executor.object_graph import _get_slot_descriptors
+from livehist.executor.state_records import SlotRecord
+from livehist.outputs.user_instances import is_histogram_class
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.client_caches import OmittedValue
 from livehist.shipping.expected_import import get_library_name
+from livehist.shipping.pickling import is_importable
 from livehist.shipping.value_digests import compute_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 
@@ -32,10 +37,57 @@ def _differs_only_by_rounding(own: Any, client: Any) -> bool:
     return bool(np.allclose(own, client, rtol=tolerance, atol=0, equal_nan=True))
 
 
-def _is_machine_path(value: Any) -> bool:
-    """Return whether `value` is in the executor's temporary directory or its Python installation."""
-    prefixes = tuple(f"{path}/" for path in (tempfile.gettempdir(), sys.prefix, sys.base_prefix))
-    return isinstance(value, str | PurePath) and os.path.join(value, "").startswith(prefixes)
+def _is_machine_path(own: Any, client: Any) -> bool:
+    """Return whether `own` is this machine's form of the path `client`: a temporary one, or one of Python's."""
+    if not isinstance(own, str | PurePath):
+        return False
+    path, temporary_directory = os.path.join(own, ""), f"{tempfile.gettempdir()}/"
+    if path.startswith(temporary_directory):  # One that exists has a generated name.
+        return os.path.exists(own) or os.path.basename(own) == os.path.basename(client)
+    return str(own) in (sys.base_prefix, sys.executable, sys.prefix)
+
+
+def _record_slots(value: Any) -> SlotRecord:
+    value_type: Any = type(value)
+    return SlotRecord(value, _get_slot_descriptors(value_type))
+
+
+def _list_children(value: Any, package_names: Collection[str]) -> list[Any]:
+    if isinstance(value, dict):
+        return [*value, *value.values()]
+    if isinstance(value, list | tuple | deque):
+        return list(value)
+    if isinstance(value, MethodType):
+        return [value.__self__]
+    if isinstance(value, functools.partial):
+        return [value.func, value.args, value.keywords]
+    if isinstance(value, FunctionType):
+        is_copied = get_library_name(value) in package_names and not is_importable(value)
+        return [value.__closure__, value.__defaults__] if is_copied else []
+    if (
+        isinstance(value, CellType | argparse.Namespace | SimpleNamespace)
+        or get_library_name(type(value)) in package_names
+    ):
+        return (
+            []
+            if isinstance(value, type)
+            else [*_record_slots(value).saved.values(), *getattr(value, "__dict__", {}).values()]
+        )
+    return []
+
+
+def list_links(value: Any, package_names: Collection[str]) -> list[int]:
+    """Number the mutable objects in `value` as they first occur, and return the number of each occurrence."""
+    number_by_id: dict[int, int] = {}
+    parts, links, visited_ids = [value], [], set[int]()
+    for part in parts:  # Grows by the children.
+        is_instance = get_library_name(type(part)) in package_names
+        if is_instance or isinstance(part, dict | list | set | deque | np.ndarray) or is_histogram_class(type(part)):
+            links.append(number_by_id.setdefault(id(part), len(number_by_id)))
+        if type(part) is tuple or id(part) not in visited_ids:  # Equal tuples may or may not be one object.
+            visited_ids.add(id(part))
+            parts += [child for child in _list_children(part, package_names) if type(child) not in SCALAR_TYPES]
+    return links
 
 
 class ValueMerger:
@@ -53,6 +105,7 @@ class ValueMerger:
     ) -> None:
         self._directories, self._package_names = directories, package_names
         self._keeps_paths = keeps_paths
+        self.reordered_lengths: set[int] = set()  # Of the sequences whose items may only have changed their order.
         self._known_instances = {id(value): value for value in known_values if self._is_instance(value)}
         self._instance_by_digest: dict[bytes, Any] | None = None
         self._results: dict[int, tuple[Any, Any]] = {}  # The client's object and its result, by ID of the first.
@@ -82,7 +135,7 @@ class ValueMerger:
 
     def _is_equivalent(self, own: Any, client: Any) -> bool:
         """A value that keeps this machine's rounding still equals what the same expression gives in a chunk."""
-        if self._keeps_paths and _is_machine_path(own):
+        if self._keeps_paths and _is_machine_path(own, client):
             return True
         own_floats: list[Any] = []
         client_floats: list[Any] = []
@@ -113,11 +166,25 @@ class ValueMerger:
             client.update(zip(keys, values, strict=True))
         elif type(client) is list:
             client[:] = self._merge_items(own if has_own else [], client)
+        elif type(client) is np.ndarray:
+            self.reordered_lengths.update(client.shape)
         elif type(client) in (tuple, frozenset, set) or (isinstance(client, tuple) and hasattr(client, "_make")):
             return getattr(client, "_make", type(client))(self._merge_items(list(own) if has_own else [], list(client)))
         elif isinstance(client, argparse.Namespace | SimpleNamespace) or self._is_instance(client):
             self._merge_parts(vars(own) if has_own else _MISSING, vars(client))
+        elif has_own and isinstance(client, MethodType):
+            return MethodType(client.__func__, self.merge_values(own.__self__, client.__self__))
+        elif has_own and isinstance(client, FunctionType) and not is_importable(client):
+            for own_cell, cell in zip(own.__closure__ or (), client.__closure__ or (), strict=False):
+                self._merge_slots(own_cell, cell)
+        if has_own and get_library_name(type(client)) in self._package_names:
+            self._merge_slots(own, client)
         return client
+
+    def _merge_slots(self, own: Any, client: Any) -> None:
+        own_slots, record = _record_slots(own).saved, _record_slots(client)
+        items = record.saved.items()
+        record.write_contents({name: self.merge_values(own_slots.get(name, _MISSING), item) for name, item in items})
 
     def _merge_items(self, own: list[Any], client: list[Any]) -> list[Any]:
         """Pair equal items wherever they are, and the others in their order."""
@@ -125,7 +192,9 @@ class ValueMerger:
         for index, item in enumerate(own):
             indexes_by_digest[self._compute_digest(item)].append(index)
         candidates = (indexes_by_digest[self._compute_digest(item)] for item in client)
-        matches = [indexes.popleft() if indexes else None for indexes in candidates]
+        matches = [queue.popleft() if queue else None for queue in candidates]
+        if (indexes := [index for index in matches if index is not None]) != sorted(indexes):
+            self.reordered_lengths.add(len(client))
         others = (own[index] for index in sorted(set(range(len(own))).difference(matches)))
         counterparts = [next(others, _MISSING) if index is None else own[index] for index in matches]
         return list(map(self.merge_values, counterparts, client))

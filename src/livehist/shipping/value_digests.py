@@ -24,7 +24,6 @@ _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 MAX_DEPTH = 200
 _CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
 _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
-_MIN_ROUNDED_ARRAY_SIZE = 16  # A table may have more small arrays than their summaries should be sent for.
 _PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
 _DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pandas"})
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
@@ -140,10 +139,10 @@ def _list_structure_parts(
     if isinstance(value, list | tuple | deque):
         return list(value)
     if isinstance(value, np.ndarray):
-        if float_arrays is not None and value.dtype.kind == "f" and value.size >= _MIN_ROUNDED_ARRAY_SIZE:
+        if float_arrays is not None and value.dtype.kind == "f":
             float_arrays.append(np.asarray(value))
             return [value.dtype.str, value.shape]
-        is_hashed = value.dtype.kind in "biuSU" or (float_arrays is not None and value.dtype.kind in "fc")
+        is_hashed = value.dtype.kind in "biuSU" or (float_arrays is not None and value.dtype.kind == "c")
         return [value.dtype.str, value.shape, value.tobytes() if is_hashed else None]
     if float_arrays is not None and type(value).__module__.partition(".")[0] in _DATA_PACKAGES and not callable(value):
         return _list_parts(value)
@@ -223,7 +222,7 @@ def compute_structure_digest(
     """Hash what equal imports agree on between machines: no floats, and no objects of other than `package_names`.
 
     With `float_arrays`, include floats, and the arrays, tables and histograms of the common libraries. Only arrays of
-    many floats are appended to that list instead.
+    floats are appended to that list instead.
     """
 
     def list_parts(item: Any) -> Sequence[Any] | None:

@@ -8,7 +8,7 @@ import numpy as np
 from livehist.shipping.artifact import ValueSummary
 from livehist.shipping.value_digests import compute_structure_digest
 
-_BLOCK_COUNT = 16
+_BLOCK_COUNT = 1024
 _MAX_MEAN_ERROR_ULPS = 8
 _MIN_TOLERANCE = 1e-12  # The logarithms and their sums are rounded too.
 _GOLDEN_RATIO = 0.6180339887498949
@@ -28,6 +28,8 @@ def _compute_block_means(array: Any) -> list[float]:
 def summarize_value(value: Any, directories: Iterable[str], package_names: Collection[str]) -> ValueSummary:
     arrays: list[Any] = []
     digest = compute_structure_digest(value, directories, package_names, arrays)
+    dtypes = dict.fromkeys(array.dtype for array in arrays)
+    arrays = [np.concatenate([array.ravel() for array in arrays if array.dtype == dtype]) for dtype in dtypes]
     pairs = [
         (mean, max(_MIN_TOLERANCE * (1 + abs(mean)), _MAX_MEAN_ERROR_ULPS * float(np.finfo(array.dtype).eps)))
         for array in arrays

@@ -1,0 +1,13 @@
+# Equal histograms belonged to other names after a merge
+
+**Found by** an independent model that tested the second fixes of analysis code.
+
+**Symptom.** A list of empty histograms kept the worker's order, while the names and a dict of the same histograms got
+the client's.
+
+**Cause.** Digests compare contents, not which objects are the same.
+
+**Fix.** After a replacement, the variables must share their mutable objects exactly as the client's do. Otherwise the
+query is refused, with the advice to sort the set.
+
+**Test.** `test_order_of_a_set_and_the_command_line_are_those_of_the_client` in tests/unit/test_import_check.py.
