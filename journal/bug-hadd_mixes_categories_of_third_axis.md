@@ -4,8 +4,7 @@
 - **Symptom:** The data sets of a (pt, eta, data set) histogram ended in one bin without a label.
 - **Cause:** ROOT 6.40's merge by label does not work on the z axis of a TH3.
 - **Fix:** A third axis is never marked for that merge. If it grows, or follows another labelled axis, the histogram
-  becomes a directory with one TH2 per category. The finder's script reads such a histogram as a TH3 with labels on z,
-  which no export can survive, so it now stops at that read. A fixed third axis after two numeric ones is added by
-  position, as before.
+  becomes a directory with one TH2 per category. **Still open:** a fixed third axis after two numeric ones is added by
+  position, so its categories must be equal in all inputs.
 - **Cost:** Programs read those histograms as `name/category`.
-- **Test:** `test_hadd_adds_categories_by_label`, with four layouts of a third axis.
+- **Test:** `test_hadd_adds_categories_by_label`, with four layouts of a third axis; the open case is expected to fail.

@@ -94,7 +94,7 @@ def _set_members(model: Any, members: dict[str, Any]) -> None:
         _set_members(base, members)
 
 
-@np.errstate(invalid="ignore")  # uproot computes moments from bin centers, which may be infinite.
+@np.errstate(invalid="ignore", over="ignore")  # uproot computes moments from bin centers, which may be infinite.
 def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
     """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
     axes = _label_overflow_bins(axes, bins)
