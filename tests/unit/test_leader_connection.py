@@ -16,6 +16,8 @@ from livehist.model.client_messages import (
     GetLeader,
     GetRequestSequence,
     Leader,
+    MissingArtifacts,
+    Mutation,
     Queries,
     RequestSequence,
     Verification,
@@ -150,6 +152,19 @@ def test_only_a_request_that_was_sent_once_gets_a_new_sequence(masters, client):
     with pytest.raises(UnknownOutcomeError):
         client.delete_dataset("dy")
     assert sequences == [0, 0, 5, 5, 5]
+
+
+def test_request_that_lacked_artifacts_still_counts_as_unsent(masters, client):
+    def answer_request(message):
+        if not masters.sequence:
+            masters.sequence = 5
+            return MissingArtifacts(["digest"])
+        if message.min_sequence < masters.sequence:
+            raise UnknownOutcomeError("evicted")
+        return Done()
+
+    masters.answer, request = answer_request, Mutation()
+    assert [type(client._connection.call(request).message) for _ in range(2)] == [MissingArtifacts, Done]
 
 
 def test_repeated_registration_keeps_its_request_id(masters, client):

@@ -71,6 +71,18 @@ def test_setting_that_may_come_from_an_unrecorded_topology_is_neither_kept_nor_r
         initialize_cluster(build_topology({"a": []}), tmp_path)
 
 
+def test_replacing_the_keys_keeps_the_names_of_the_nodes(tmp_path):
+    initialize_cluster(build_topology({"a": ["host"], "b": ["host"]}, masters=["master"]), tmp_path)
+    topology = build_topology({"b": ["host"]}, masters=["master"])
+    initialize_cluster(topology, tmp_path)
+    credentials = [(tmp_path / name).read_text() for name in ("ca.pem", "client.toml")]
+    shutil.rmtree(tmp_path / "nodes")
+    for path in (tmp_path / "secrets/admin_token", *tmp_path.glob("secrets/*.pem")):
+        path.unlink()
+    assert list(describe_nodes(initialize_cluster(topology, tmp_path), "worker")) == ["worker-host-2"]
+    assert not {(tmp_path / name).read_text() for name in ("ca.pem", "client.toml")}.intersection(credentials)
+
+
 def test_absent_configuration_of_a_known_node_is_reported(tmp_path, caplog):
     initialize_cluster(build_topology({"a": []}), tmp_path)
     shutil.rmtree(tmp_path / "nodes/submaster-a")

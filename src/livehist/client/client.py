@@ -310,6 +310,7 @@ class Client:
             with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
                 return self._send_submission(request, attached, artifacts)
             request.request_id = secrets.token_hex(16)  # The previous ID would get the stored refusal.
+            request.min_sequence = None
             request.manifest_by_dataset |= self._resolve_files(unregistered)
         return self._send_submission(request, attached, artifacts)
 

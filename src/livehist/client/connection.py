@@ -10,7 +10,14 @@ from typing import ParamSpec, TypeVar
 
 from livehist.client.settings import ClientSettings, parse_url
 from livehist.errors import DiskFullError, LivehistError, UnavailableError, UnknownOutcomeError
-from livehist.model.client_messages import GetLeader, GetRequestSequence, Leader, Mutation, RequestSequence
+from livehist.model.client_messages import (
+    GetLeader,
+    GetRequestSequence,
+    Leader,
+    MissingArtifacts,
+    Mutation,
+    RequestSequence,
+)
 from livehist.model.codec import Buffer
 from livehist.model.message import Message
 from livehist.transport.blocking import BlockingCaller
@@ -101,7 +108,10 @@ class LeaderConnection:
             address, started_at = self._leader, time.monotonic()
             call = self._caller.start_call(address, message, payload, timeout=timeout)
             try:
-                return self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+                response = self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+                if unsent_mutation is not None and isinstance(response.message, MissingArtifacts):
+                    unsent_mutation.min_sequence = None  # Its only copy had no effect.
+                return response
             except UnknownOutcomeError:
                 if unsent_mutation is None:
                     raise

@@ -123,7 +123,7 @@ def _revoke_nodes(
         if role_by_name.get(name) == "master":
             raise InvalidRequestError(
                 f"cannot revoke {name}: a master also has the admin token and an etcd key; "
-                f"delete {directory.path / 'secrets'} to replace every credential"
+                f"delete admin_token and *.pem in {directory.path / 'secrets'} to replace every credential"
             )
     old, new = ({(c.name, split_address(c.address)[0]) for c in items} for items in (previous_configs, configs))
     for name in certified_names.difference(role_by_name).union(revoked_names, (name for name, _ in old - new)):
