@@ -16,7 +16,7 @@ from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 SET_ORDER_MODULE = """
-import enum, functools, hist, numba, numpy, pathlib, sys, tempfile, threading
+import enum, functools, hist, numba, numpy, pathlib, re, sys, tempfile, threading
 NAMES = list(set("abcdefgh"))
 ALIASES = {"names": NAMES, "counts": (COUNTS := [0])}
 AXIS = hist.axis.StrCategory(NAMES)
@@ -66,6 +66,10 @@ def describe_holders(events): return {repr([(get_parts()[0], get_parts()[1] is C
 LETTERS = frozenset("abcdefgh")
 WEIGHTS = [ord(name) for name in LETTERS]
 def read_zipped(events): return dict(zip(LETTERS, WEIGHTS))
+GRID = numpy.array([[ord(name), 0.0] for name in NAMES])
+ROWS, PATTERN = dict(zip(NAMES, GRID)), re.compile("|".join(["x" * 300, *NAMES]))
+def read_views(events): return {NAMES[0]: int(numpy.shares_memory(ROWS[NAMES[0]], GRID))}
+def describe_pattern(events): return {PATTERN.pattern}
 def read_table(events): return {NAMES[0]: TABLE[0, 0]}
 def read_compiled(events): return {NAMES[0]: get_code(0)}
 def read_enum(events): return {NAMES[0]: Channel(1).value}
@@ -76,10 +80,11 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("config.py", SET_ORDER_MODULE)
     script = """
         import livehist, config
-        for analysis in (config.describe_orders, config.describe_parts, config.describe_holders):
+        for name in ('orders', 'parts', 'holders', 'pattern'):
+            analysis = getattr(config, f'describe_{name}')
             expected = analysis(None)
             print(livehist.run_local(analysis, "events.root").outputs == expected)
-        for name in ('locked', 'table', 'compiled', 'enum', 'default', 'linked', 'zipped'):
+        for name in ('locked', 'table', 'compiled', 'enum', 'default', 'linked', 'zipped', 'views'):
             analysis = getattr(config, f'read_{name}')
             try:
                 livehist.run_local(analysis, "events.root")
@@ -89,8 +94,8 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
-    assert output.startswith("True\n" * 3)
-    assert "shares with another variable" in output
+    assert output.startswith("True\n" * 4)
+    assert output.count("shares with another variable") == 2
     for name in (
         "config.LOCKED",
         "config.TABLE",
@@ -424,3 +429,25 @@ def test_value_that_differs_only_by_rounding_stays_that_of_the_worker(project):
             return [CONFIG["axis"] == hist.axis.Variable(edges), bool(CONFIG["limit"] == edges[1])]
     """)
     assert project.compute_outputs(analysis) == [True] * 6
+
+
+def test_value_from_another_version_of_a_package_is_that_of_the_worker(project):
+    with mock.patch("pytest.__version__", "0"):
+        analysis = project.load_module("import pytest\nVERSION = pytest.__version__\ndef process(_): return {VERSION}")
+        bundle = build_bundle(analysis)
+    with mock.patch("livehist.local.run.build_bundle", lambda *_: bundle):
+        assert project.compute_outputs(analysis) == {pytest.__version__}
+
+
+def test_change_of_the_installation_in_a_path_is_shipped(project):
+    analysis = project.load_module("PATH = '/first/site-packages/table'\ndef process(_): return {PATH}")
+    analysis.__globals__["PATH"] = "/second/site-packages/table"
+    assert project.compute_outputs(analysis) == {"/second/site-packages/table"}
+
+
+def test_change_to_a_typed_list_is_refused(project):
+    analysis = project.load_module("import numba\nSCALES = numba.typed.List([1])\ndef process(_): return SCALES[0]")
+    assert project.compute_outputs(analysis) == 3
+    analysis.__globals__["SCALES"][0] = 2
+    with pytest.raises(InvalidRequestError, match="SCALES differs"):
+        build_bundle(analysis)

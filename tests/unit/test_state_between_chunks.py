@@ -211,7 +211,16 @@ def test_setting_of_the_script_or_the_constructor_may_replace_a_value_from_the_e
                 if SCALE is None: SCALE = len(events)
                 if self.offset is None: self.offset = len(events)
                 return SCALE + self.offset
-        print(livehist.run_local(Processor(1), "events.root").outputs)
+        class Scaled:
+            factor = None
+            def __call__(self, events):
+                if self.factor is None: self.factor = len(events)
+                return self.factor * self.processor(events)
+        def main():
+            scaled = Scaled()
+            scaled.factor, scaled.processor = 1, Processor(1)
+            print(livehist.run_local(scaled, "events.root").outputs)
+        main()
     """,
     )
     assert subprocess.check_output([sys.executable, "script.py"], text=True, timeout=200) == "6\n"

@@ -21,7 +21,7 @@ from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
 from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
-from livehist.shipping.expected_import import list_package_names
+from livehist.shipping.expected_import import get_package_version, list_package_names
 from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
@@ -89,6 +89,11 @@ class ImportCheck:
             if expectations[variable].has_value and not self._has_equal_digest(variable, value, expectations[variable])
         ]
         client_values = self._load_client_values() if differences else {}
+        if self._has_other_packages():
+            self._check_orders({key: client_values[key] for key in differences if key in client_values})
+            if not (self._guard.missing_packages or self._guard.missing_paths):
+                return
+            client_values = {}
         unchecked += [variable for variable in differences if variable not in client_values]
         has_changes = self._replace_values({key: client_values[key] for key in differences if key in client_values})
         if has_changes:
@@ -98,6 +103,17 @@ class ImportCheck:
                 if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
                 variable.set_value(ChangedValueThatCannotBePickled())
+
+    def _has_other_packages(self) -> bool:
+        """Values then differ for a reason that the client's cannot account for, such as the query's requirements."""
+        versions = self._expected.package_versions.items()
+        return any(get_package_version(name) not in (None, version) for name, version in versions)
+
+    def _check_orders(self, client_values: Mapping[Variable, Any]) -> None:
+        for variable, client_value in client_values.items():
+            (merger := self.create_merger()).merge_values(self._values[variable], client_value)
+            if merger.has_moved_items:
+                raise self.build_refusal(str(variable))
 
     def _check_links(self, differences: list[Variable]) -> None:
         """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
@@ -148,7 +164,7 @@ class ImportCheck:
     def _load_client_values(self) -> dict[Variable, Any]:
         try:
             return dict(AnalysisUnpickler(self._expected.pickled_values).load())
-        except (AttributeError, ImportError):  # They refer to what this worker lacks.
+        except (AttributeError, ImportError, TypeError, ValueError):  # This worker lacks their packages or versions.
             return {}
 
     def _has_equal_digest(self, variable: Variable, value: Any, expected: ExpectedVariable) -> bool:

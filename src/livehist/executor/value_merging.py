@@ -19,7 +19,7 @@ import numpy as np
 from livehist.executor.object_graph import _get_slot_descriptors
 from livehist.executor.state_records import SlotRecord
 from livehist.outputs.user_instances import is_histogram_class
-from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.aliases import SCALAR_TYPES, build_view_reductions
 from livehist.shipping.client_caches import OmittedValue
 from livehist.shipping.expected_import import get_library_name
 from livehist.shipping.pickling import is_importable
@@ -77,7 +77,10 @@ def _list_children(value: Any, package_names: Collection[str]) -> list[Any]:
 
 
 def list_links(value: Any, package_names: Collection[str]) -> list[int]:
-    """Number the mutable objects in `value` as they first occur, and return the number of each occurrence."""
+    """Number the mutable objects in `value` as they first occur, and return the number of each occurrence.
+
+    Those of the arrays that share memory follow.
+    """
     number_by_id: dict[int, int] = {}
     parts, links, visited_ids = [value], [], set[int]()
     for part in parts:  # Grows by the children.
@@ -87,7 +90,8 @@ def list_links(value: Any, package_names: Collection[str]) -> list[int]:
         if type(part) is tuple or id(part) not in visited_ids:  # Equal tuples may or may not be one object.
             visited_ids.add(id(part))
             parts += [child for child in _list_children(part, package_names) if type(child) not in SCALAR_TYPES]
-    return links
+    view_ids = build_view_reductions({id(part): part for part in parts}.values()).keys()
+    return links + sorted(number_by_id[key] for key in view_ids)
 
 
 class ValueMerger:
@@ -105,6 +109,7 @@ class ValueMerger:
     ) -> None:
         self._directories, self._package_names = directories, package_names
         self._keeps_paths = keeps_paths
+        self.has_moved_items = False
         self.reordered_lengths: set[int] = set()  # Of the sequences whose items may only have changed their order.
         self._known_instances = {id(value): value for value in known_values if self._is_instance(value)}
         self._instance_by_digest: dict[bytes, Any] | None = None
@@ -195,6 +200,7 @@ class ValueMerger:
         matches = [queue.popleft() if queue else None for queue in candidates]
         if (indexes := [index for index in matches if index is not None]) != sorted(indexes):
             self.reordered_lengths.add(len(client))
+            self.has_moved_items = True
         others = (own[index] for index in sorted(set(range(len(own))).difference(matches)))
         counterparts = [next(others, _MISSING) if index is None else own[index] for index in matches]
         return list(map(self.merge_values, counterparts, client))

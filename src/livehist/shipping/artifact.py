@@ -39,7 +39,7 @@ class ExpectedImport(Struct, frozen=True):
     """The shipped modules in the order in which the client imported them, and what that import should give.
 
     The digests ignore `directories`. The import gives `defaulted_names`, which are environment variables, other values
-    than the client has.
+    than the client has. `package_versions` has the client's version of each package in use, or None if it lacks that.
     """
 
     module_names: list[str] = []
@@ -47,6 +47,7 @@ class ExpectedImport(Struct, frozen=True):
     variables: list[ExpectedVariable] = []
     pickled_values: bytes = b""
     defaulted_names: list[bytes] = []
+    package_versions: dict[str, str | None] = {}
 
 
 class AnalysisHeader(Struct, frozen=True):

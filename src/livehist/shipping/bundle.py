@@ -19,9 +19,10 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
+from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.shipping.library_settings import add_library_settings, list_explicit_names, list_pandas_options
-from livehist.shipping.local_modules import get_module_name, iter_code_objects, iter_imports
+from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
 from livehist.shipping.query_environment import (
@@ -91,7 +92,11 @@ def build_bundle(
         pickled_analysis,
         _collect_source_lines(pickler),
         changes.constants,
-        replace(changes.expected_import, directories=sorted(map(os.fsencode, directories))),
+        replace(
+            changes.expected_import,
+            directories=sorted(map(os.fsencode, directories)),
+            package_versions=_list_package_versions(collector),
+        ),
         bool(caches),
         list_pandas_options(collector.list_libraries()),
         list_explicit_names(pickler.strings),
@@ -162,6 +167,12 @@ def _can_pickle(value: Any) -> bool:
         return bool(AnalysisPickler(max_bytes=_MAX_EVALUATED_GLOBAL_BYTES).dump_bytes(value))
     except Exception:
         return False
+
+
+def _list_package_versions(collector: ModuleCollector) -> dict[str, str | None]:
+    names = [name for name in collector.list_libraries() if "." not in name and name not in sys.stdlib_module_names]
+    versions = {name: get_package_version(name) for name in names}
+    return {name: text for name, text in versions.items() if text is not None or not any(collector.locations[name])}
 
 
 def _list_module_names(pickler: AnalysisPickler) -> tuple[str, ...]:

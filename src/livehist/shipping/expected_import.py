@@ -66,6 +66,13 @@ def get_library_name(value: Any) -> str:
     return str(getattr(value, "__module__", None) or type(value).__module__).partition(".")[0]
 
 
+def get_package_version(name: str) -> str | None:
+    """Return None unless this process has imported the package."""
+    return (
+        None if (module := sys.modules.get(name)) is None else str(getattr(module, "__dict__", {}).get("__version__"))
+    )
+
+
 def _select_values(comparison: Comparison, candidates: list[Candidate]) -> dict[Variable, Any]:
     values, free_bytes = {}, MAX_TOTAL_VALUE_BYTES
     for variable, value, _, is_named in sorted(candidates, key=lambda candidate: not candidate.is_named):

@@ -80,6 +80,11 @@ def _iter_explicit_names(parent: ast.AST) -> Iterator[str]:
                     yield getattr(item, "id", None) or getattr(item, "attr", "")
         elif not isinstance(node, ast.AsyncFunctionDef | ast.ClassDef | ast.FunctionDef | ast.expr):
             yield from _iter_explicit_names(node)
+        elif isinstance(node, ast.FunctionDef):  # Such as `processor.scale = 2` in `main`.
+            for part in ast.walk(node):
+                match part:
+                    case ast.Attribute(value=ast.Name(id=owner), attr=name, ctx=ast.Store()) if owner != "self":
+                        yield name
 
 
 @functools.lru_cache(maxsize=4096)

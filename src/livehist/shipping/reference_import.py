@@ -12,6 +12,7 @@ import io
 import logging
 import math
 import os
+import re
 import signal
 import sys
 import tempfile
@@ -124,8 +125,10 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
 
     def is_different(variable: Variable, value: Any) -> bool:
         if value is client_values[variable]:
-            comparison.library_variables.update([] if type(value) in SCALAR_TYPES else [variable])
+            comparison.library_variables.update([] if type(value) in (*SCALAR_TYPES, re.Pattern) else [variable])
             return False
+        if isinstance(value, str | Path) and "-packages/" in str(value) and directory not in str(value):
+            return str(value) != str(client_values[variable])  # Digests omit the installation, which is the same here.
         _evaluate_cached_properties(value, client_values[variable])
         return digests[variable] != variable.compute_digest(value, [directory, *request.directories])
 

@@ -107,6 +107,10 @@ def _list_parts(value: Any) -> Sequence[Any]:
             return [value.__name__]
         case PurePath():
             return [str(value)]
+        case re.Pattern():
+            return [value.pattern, value.flags]
+        case Collection() if type(value).__module__.startswith("numba.typed."):  # Its attributes hold only an address.
+            return list(value.items() if hasattr(value, "items") else value)
         case CodeType():
             return [_describe_instructions(value), value.co_consts]
         case CellType():
@@ -146,7 +150,7 @@ def _list_structure_parts(
         return [value.dtype.str, value.shape, value.tobytes() if is_hashed else None]
     if float_arrays is not None and type(value).__module__.partition(".")[0] in _DATA_PACKAGES and not callable(value):
         return _list_parts(value)
-    if isinstance(value, CellType | ModuleType | PurePath):
+    if isinstance(value, CellType | ModuleType | PurePath | re.Pattern):
         return _list_parts(value)
     if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
         wrapped = value.__wrapped__  # Its defaults are no variables of their own.
