@@ -14,4 +14,4 @@ Earlier entries and the user documents admitted these. A model went through them
 | `Runner` skips files for which coffea raises | No bug. With `skipbadfiles`, it also skips a file that lacks the tree. That is documented, warned of and stored with the query. The comparison was not run again. |
 | Data that is unreachable at submission gives an error, or `skipped_files`, instead of missing ranges | No bug: the entry count of a file that cannot be opened is unknown, so it has no range. The omission is now [stored](bug-skipped_files_not_recorded.md). |
 | A glob does not find a file that exists only under an HTTP root | [Fixed](bug-glob_omits_files_under_http_root.md) for registered files. HTTP cannot list any other, so the call warns. |
-| A refresh does not read a text file list again | No bug: it repeats the stored patterns, and the list is on the first client's machine. The manual now says so. |
+| A refresh does not read a text file list again | [Open](bug-refresh_ignores_edited_file_list.md). |

@@ -113,7 +113,7 @@ def refresh_dataset(
     ] = False,
     wait_for_hashes: _WaitForHashes = True,
 ) -> None:
-    """Repeat a registration, to take in added, changed and removed files."""
+    """Repeat a registration, to take in added, changed and removed files. A file list is not read again."""
     with _show_scan_progress() as report_progress:
         info = client.refresh_dataset(
             name, allow_missing=allow_missing, wait_for_hashes=wait_for_hashes, report_progress=report_progress

@@ -162,6 +162,7 @@ class Client:
     ) -> DatasetInfo:
         """Register `name` again with its original patterns, to take in added, changed and removed files.
 
+        A file list or fileset is not read again: after editing one, call `register_dataset`.
         Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
         """
         response = self._run_scan(
