@@ -70,6 +70,8 @@ GRID = numpy.array([[ord(name), 0.0] for name in NAMES])
 ROWS, PATTERN = dict(zip(NAMES, GRID)), re.compile("|".join(["x" * 300, *NAMES]))
 def read_views(events): return {NAMES[0]: int(numpy.shares_memory(ROWS[NAMES[0]], GRID))}
 def describe_pattern(events): return {PATTERN.pattern}
+CODE_BY_LETTER = {name: ord(name) for name in LETTERS}
+def describe_keys(events): return {(name, CODE_BY_LETTER[name]) for name in LETTERS}
 def read_table(events): return {NAMES[0]: TABLE[0, 0]}
 def read_compiled(events): return {NAMES[0]: get_code(0)}
 def read_enum(events): return {NAMES[0]: Channel(1).value}
@@ -80,7 +82,7 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("config.py", SET_ORDER_MODULE)
     script = """
         import livehist, config
-        for name in ('orders', 'parts', 'holders', 'pattern'):
+        for name in ('orders', 'parts', 'holders', 'pattern', 'keys'):
             analysis = getattr(config, f'describe_{name}')
             expected = analysis(None)
             print(livehist.run_local(analysis, "events.root").outputs == expected)
@@ -94,7 +96,7 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
-    assert output.startswith("True\n" * 4)
+    assert output.startswith("True\n" * 5)
     assert output.count("shares with another variable") == 2
     for name in (
         "config.LOCKED",

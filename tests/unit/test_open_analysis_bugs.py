@@ -96,3 +96,25 @@ def test_list_from_a_set_may_be_paired_with_the_same_set_in_a_function(project):
     script = "import analysis, livehist; print(livehist.run_local(analysis.process, 'events.root').outputs['a'])"
     environment = os.environ | {"PYTHONHASHSEED": "1"}
     assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "97\n"
+
+
+@pytest.mark.xfail(strict=True, reason="sets are refilled before the first chunk, so that all chunks see one order")
+def test_set_keeps_the_order_that_it_had_during_the_import(project):
+    analysis = project.load_module("""
+        RUNS = set(range(0, 4000, 40))
+        for run in range(200, 3800, 40): RUNS.remove(run)
+        ORDER = list(RUNS)
+        def process(events): return [list(RUNS) == ORDER]
+    """)
+    assert project.compute_outputs(analysis) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a generated name differs in each import, so the client's is shipped")
+def test_temporary_directory_of_a_module_is_that_of_the_worker(project, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(project.directory))
+    analysis = project.load_module("""
+        import pathlib, tempfile
+        SCRATCH = tempfile.mkdtemp()
+        def process(events): return pathlib.Path(SCRATCH, "x").write_text("x")
+    """)
+    assert project.compute_outputs(analysis) == 3

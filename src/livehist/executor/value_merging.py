@@ -164,7 +164,7 @@ class ValueMerger:
     def _merge_parts(self, own: Any, client: Any) -> Any:
         has_own = own is not _MISSING
         if type(client) in (dict, defaultdict):
-            keys = self._merge_items(list(own) if has_own else [], list(client))
+            keys = self._merge_items(list(own) if has_own else [], list(client), are_keys=True)
             own_values = [own.get(key, _MISSING) if has_own else _MISSING for key in keys]
             values = list(map(self.merge_values, own_values, list(client.values())))
             client.clear()
@@ -191,14 +191,14 @@ class ValueMerger:
         items = record.saved.items()
         record.write_contents({name: self.merge_values(own_slots.get(name, _MISSING), item) for name, item in items})
 
-    def _merge_items(self, own: list[Any], client: list[Any]) -> list[Any]:
-        """Pair equal items wherever they are, and the others in their order."""
+    def _merge_items(self, own: list[Any], client: list[Any], are_keys: bool = False) -> list[Any]:
+        """Pair equal items wherever they are, and the others in their order. Keys are not used by position."""
         indexes_by_digest = defaultdict[bytes, deque[int]](deque)
         for index, item in enumerate(own):
             indexes_by_digest[self._compute_digest(item)].append(index)
         candidates = (indexes_by_digest[self._compute_digest(item)] for item in client)
         matches = [queue.popleft() if queue else None for queue in candidates]
-        if (indexes := [index for index in matches if index is not None]) != sorted(indexes):
+        if (indexes := [index for index in matches if index is not None]) != sorted(indexes) and not are_keys:
             self.reordered_lengths.add(len(client))
             self.has_moved_items = True
         others = (own[index] for index in sorted(set(range(len(own))).difference(matches)))
