@@ -20,12 +20,12 @@ CORRUPT = 1000, INTACT[1] | {"key": b"nex"}
     [
         ([INTACT, INTACT, INTACT], ""),
         ([INTACT, CORRUPT, INTACT], "b"),
-        ([INTACT, CORRUPT, CORRUPT], "b"),
+        ([INTACT, CORRUPT, CORRUPT], ""),
         ([CORRUPT, CORRUPT, CORRUPT], ""),
         ([INTACT, INTACT, OLD], "c"),
     ],
 )
-def test_only_one_corrupt_member_rejoins_and_never_the_last_intact_one(monkeypatch, members, expected):
+def test_member_rejoins_only_if_both_peers_are_intact(monkeypatch, members, expected):
     class ScriptedStore:
         def __init__(self, endpoints, ssl_context):
             self.revision, self.entries = members["abc".index(endpoints[0])]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import ssl
 from collections.abc import Mapping, Sequence
 
@@ -9,6 +10,8 @@ from livehist.errors import ProtocolError, UnavailableError
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, decode_entries
 from livehist.storage.metadata.record_checksum import CheckedRecords
 from livehist.tasks import cancel_tasks, run_all
+
+logger = logging.getLogger(__name__)
 
 
 class MemberStore(EtcdStore):
@@ -60,10 +63,8 @@ async def is_member_corrupt(endpoint: str, peer_endpoints: Sequence[str], ssl_co
     finally:
         for store in stores:
             await store.close()
-    corrupt_peers = [
-        peer for peer, entries in zip(peer_endpoints, peer_entries, strict=True) if not _is_intact(entries)
-    ]
-    if not corrupt_peers:
+    if all(map(_is_intact, peer_entries)):
         return not is_intact or peer_entries[0] == peer_entries[1]
-    # Of two corrupt members, one rejoins at a time, since that needs the other's vote.
-    return not is_intact and len(corrupt_peers) == 1 and endpoint < corrupt_peers[0]
+    if not is_intact:  # A rejoin could copy the peer's corruption, and two at once would end the quorum.
+        logger.error("the databases of the etcd member at %s and of a peer are both corrupt", endpoint)
+    return False
