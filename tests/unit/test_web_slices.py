@@ -197,6 +197,8 @@ def test_stored_image_stacks_negative_contents_below_zero():
         (["data_2017", "Data2018A", "DATA", "data_obs", "data_B", "data_RunC"], ["data_minus_mc", "data_QCD_2018"]),
         (["data_SingleMuon", "DataEGamma"], ["data_nonprompt"]),
         (["muons"], ["data_ABCD"]),
+        (["data_e", "data_mu"], ["top"]),
+        (["data_2018ABCD"], ["top"]),
     ],
 )
 def test_backgrounds_that_are_estimated_from_data_are_not_data(data_labels, background_labels):
@@ -216,3 +218,12 @@ def test_stored_image_keeps_the_samples_above_an_infinite_bin():
     style = {"is_additive": True, "is_stacked": True}
     _draw_series(panel := Figure().add_subplot(), np.arange(2), message["series"], style)
     assert panel.patches[1].get_data().values[0] == 4
+
+
+def test_category_that_data_fill_for_another_data_set_is_not_added_to_the_data():
+    def fill_processes(**weights):
+        histogram = hist.Hist.new.StrCat([], growth=True, name="process").Reg(1, 0, 1).Weight()
+        return histogram.fill(list(weights), [0.5] * len(weights), weight=list(weights.values()))
+
+    _, message = fetch_slice({"muons": {"x": fill_processes(muons=10, dy=4)}, "dy": {"x": fill_processes(dy=6)}})
+    assert [series["values"] for series in message["series"] if series["is_data"]] == [[10]]

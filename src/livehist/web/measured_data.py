@@ -5,10 +5,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 _DATA_NAME = re.compile(r"(?i:data)(?![a-z])(.*)", re.DOTALL)
-_PERIOD_SUFFIX = re.compile(r"[\W_]*([a-z]?|obs(erved)?|(run|era|period).*|.*\d\d.*)", re.IGNORECASE)
+_PERIOD_SUFFIX = re.compile(r"[\W_]*((?-i:[A-Z])?|obs(erved)?|(run|era|period).*|.*\d\d.*)", re.IGNORECASE)
 _BACKGROUND_WORD = re.compile(
     r"driven|fake|qcd|multijet|bkg|background|estimat|embed|non.?prompt|template|side.?band|mis.?id|flip|minus|predict"
-    r"|abcd(?![a-z])|anti.?(iso|id)|simulat|(?<![a-z])(dd|mc|sim|bg)(?![a-z])",
+    r"|^[\W_]*abcd(?![a-z])|anti.?(iso|id)|simulat|(?<![a-z])(dd|mc|sim|bg)(?![a-z])",
     re.IGNORECASE,
 )
 

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -123,11 +123,9 @@ def _choose_default_category(axis_index: int, axis: PlotAxis, previous_plot: Plo
     return Category(axis.categories[choose_default_bin(axis.name, axis.categories, previous)])
 
 
-def _choose_default_roles(
-    plot: Plot, is_grouped: bool, dataset_names: Collection[str], previous_plot: Plot | None
-) -> tuple[AxisRole, ...]:
+def _choose_default_roles(plot: Plot, members: Sequence[Member], previous_plot: Plot | None) -> tuple[AxisRole, ...]:
     """Plot a numeric axis and split it by sample. Variations and regions can share events, so they are not summed."""
-    axes, sample_axis = plot.axes, plot.sample_axis
+    axes, sample_axis, is_grouped = plot.axes, plot.sample_axis, len(members) > 1
     roles = [_choose_default_category(index, axis, previous_plot) for index, axis in enumerate(axes)]
     numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
     roles[numeric_indexes[0] if numeric_indexes else -1] = "x"
@@ -142,7 +140,7 @@ def _choose_default_roles(
     elif series_indexes and not is_grouped:
         roles[series_indexes[0]] = "series"
     if is_grouped and sample_axis is not None and roles[sample_axis] != "x":
-        if all(label in dataset_names for label in axes[sample_axis].categories or ()):
+        if all(set(list_categories(item.description["axes"][sample_axis]) or ()) <= {item.dataset} for item in members):
             roles[sample_axis] = "sum"  # The axis repeats the keys, which are the series.
         elif "y" not in roles:
             roles[sample_axis] = "series"
@@ -215,9 +213,7 @@ class PlotCatalog:
         sample_axis = next(named_axes, None) if dataset_axis is None else dataset_axis
         plot = Plot(plot_id, _format_title(keys) or "Histogram", "histogram", datasets, axes)
         plot.is_additive, plot.sample_axis, plot.dataset_axis = _is_additive(members[0]), sample_axis, dataset_axis
-        roles = plot.default_roles = _choose_default_roles(
-            plot, len(members) > 1, self._metadata_by_dataset, previous_plot
-        )
+        roles = plot.default_roles = _choose_default_roles(plot, members, previous_plot)
         labels = (axes[roles.index("series")].categories or []) if "series" in roles else []
         labels = [*labels, *datasets] if len(members) > 1 or not labels else labels
         plot.is_stacked = plot.is_additive and bool(self.create_classifier(plot).select_data_labels(labels))
