@@ -227,3 +227,9 @@ def test_category_that_data_fill_for_another_data_set_is_not_added_to_the_data()
 
     _, message = fetch_slice({"muons": {"x": fill_processes(muons=10, dy=4)}, "dy": {"x": fill_processes(dy=6)}})
     assert [series["values"] for series in message["series"] if series["is_data"]] == [[10]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a category is classified only by its name")
+def test_background_with_an_unknown_suffix_is_not_data():
+    histogram = hist.Hist.new.StrCat(["data_mu", "data_loose"], name="process").Reg(1, 0, 1).Weight()
+    assert [series["label"] for series in fetch_slice(histogram)[1]["series"] if series["is_data"]] == ["data_mu"]
