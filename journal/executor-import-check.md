@@ -30,3 +30,21 @@ shows that order.
 
 **Cost.** A query grows by up to 4 MiB. Each executor hashes the variables in use once. A global that describes the machine,
 such as `os.cpu_count()`, now has the client's value, as a script's global always had. The analysis format is version 3.
+
+## What remains
+
+Patching values after an import with another hash seed cannot reach everything that the import derived from them. An independent
+model saw these forms on a cluster. They have no scripts, and most were not repeated on the final code.
+
+| Form | Outcome | Worked in 188a457 |
+| --- | --- | --- |
+| A function rebuilds a set, and pairs it with a module's list | **Wrong answer** | Yes |
+| Keys from `hash(name)`; classes that are created in a set's order | **Wrong answer** | Yes |
+| A set is paired with an awkward array, Series, category axis or filtered list that was built from it | Wrong answer | No |
+| A change to a `threading.local`, a `ContextVar` or a large cached object of a library | Wrong answer | No |
+| An unrelated variable of the script has the name of a lazily set attribute, which disables the check for trial calls | Wrong answer | No |
+| `list(set(...))` when a package in use has another version; an enum from a set | Refused | Yes |
+| A typed dict as a memo after a trial call; a setting from a module's setter | Refused | Yes |
+
+Running executors with the client's hash seed would remove the forms with sets. It needs a template per seed, and a client that was
+started with a known one.
