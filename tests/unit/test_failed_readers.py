@@ -221,6 +221,29 @@ def test_startup_errors_of_all_sites_fail_a_query_unless_a_packet_finishes_betwe
     assert [command.status for command in cluster.ends] == ([] if has_progress else [Status.FAILED])
 
 
+def test_new_leader_waits_for_the_timeout_before_a_startup_error_fails_a_query():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"])})
+    cluster.machine._workers_lost_at = -math.inf  # The fixture has replaced the workers of its site.
+    send_report = cluster.sites["a"].send_report
+    cluster.sites["a"].send_report = lambda _, now: send_report(JobReport(backlog=Backlog(startup_error="full")), now)
+    while not cluster.ends and cluster.now < 60:
+        cluster.run_until(cluster.now + STEP_SECONDS, lambda *_: "queued")
+        cluster.machine.review_job(cluster.job, cluster.now)
+    assert [command.status for command in cluster.ends] == [Status.FAILED]
+    assert cluster.now >= TIMEOUT_SECONDS
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-recovered_site_with_long_chunk_fails_query.md")
+def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
+    for site in cluster.sites.values():
+        cluster.run_until(cluster.now + 2 * TIMEOUT_SECONDS, lambda *_: "queued")
+        site.send_report(JobReport(backlog=Backlog(startup_error="no space")), cluster.now)
+        cluster.machine.review_job(cluster.job, cluster.now)
+    cluster.run_until(cluster.now + 1, lambda *_: "queued")
+    assert cluster.ends == []
+
+
 def test_startup_error_fails_a_query_only_once_the_other_sites_have_been_absent_for_the_timeout():
     cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
     cluster.run_until(2 * TIMEOUT_SECONDS, lambda *_: "queued")

@@ -356,7 +356,9 @@ class MasterMachine(Parent[ClusterJob]):
         if not (errors and job.unstartable_sites.issuperset(sites) and job.may_time_out(now)):
             return
         job.unstartable_since = min(job.unstartable_since, now)
-        if now - min(self._workers_lost_at, job.unstartable_since) >= job.spec.options.unavailable_timeout:
+        # The previous leader may have saved the submission just before this term.
+        waiting_since = max(self._started_at, min(self._workers_lost_at, job.unstartable_since))
+        if now - waiting_since >= job.spec.options.unavailable_timeout:
             self._end_query(EndQuery(job, Status.FAILED, f"no worker can start the analysis; {errors[0]}"))
 
     def _end_query(self, command: EndQuery) -> None:
