@@ -13,7 +13,8 @@ from tests.simulation.scripted import compute_outcome
 MAX_SEED_COUNT = 1500
 
 
-@pytest.mark.parametrize("name", [name for name in PLANTED_BUGS if name != "lease-never-expires"])
+@pytest.mark.timeout(1800)  # For all of `MAX_SEED_COUNT`.
+@pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_checker_catches_planted_bug(name):
     bug = PLANTED_BUGS[name]
     seeds = (seed for seed in itertools.count() if Scenario(seed).focus == bug.focus)

@@ -118,3 +118,15 @@ def test_temporary_directory_of_a_module_is_that_of_the_worker(project, monkeypa
         def process(events): return pathlib.Path(SCRATCH, "x").write_text("x")
     """)
     assert project.compute_outputs(analysis) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="the attributes of a thread-local object are not compared")
+def test_change_to_a_thread_local_object_is_shipped(project):
+    analysis = project.load_module("""
+        import threading
+        SETTINGS = threading.local()
+        SETTINGS.cut = 10
+        def process(events): return [SETTINGS.cut]
+    """)
+    analysis.__globals__["SETTINGS"].cut = 20
+    assert project.compute_outputs(analysis) == [20] * 3
