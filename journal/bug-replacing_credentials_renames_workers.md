@@ -11,4 +11,5 @@ removal, and skims were unreadable.
 this; a second record outside it has not been tried.
 
 **Test.** `test_replacing_the_keys_keeps_the_names_of_the_nodes` in `tests/unit/test_repeated_init.py` covers the
-documented procedure. The script is in `tests/known_issues/scripts/`, as an expected failure.
+documented procedure. `test_nodes_keep_their_names_without_both_subdirectories` is expected to fail. It replaces the
+tester's script, which failed in one rerun and passed in another.

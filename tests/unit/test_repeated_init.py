@@ -83,6 +83,16 @@ def test_replacing_the_keys_keeps_the_names_of_the_nodes(tmp_path):
     assert not {(tmp_path / name).read_text() for name in ("ca.pem", "client.toml")}.intersection(credentials)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-replacing_credentials_renames_workers.md")
+def test_nodes_keep_their_names_without_both_subdirectories(tmp_path):
+    initialize_cluster(build_topology({"a": ["host"], "b": ["host"]}, masters=["master"]), tmp_path)
+    topology = build_topology({"b": ["host"]}, masters=["master"])
+    initialize_cluster(topology, tmp_path)
+    for name in ("nodes", "secrets"):
+        shutil.rmtree(tmp_path / name)
+    assert list(describe_nodes(initialize_cluster(topology, tmp_path), "worker")) == ["worker-host-2"]
+
+
 def test_absent_configuration_of_a_known_node_is_reported(tmp_path, caplog):
     initialize_cluster(build_topology({"a": []}), tmp_path)
     shutil.rmtree(tmp_path / "nodes/submaster-a")
