@@ -18,6 +18,7 @@ from livehist.events.decoding.formulas import COMMON_OPERATORS
 MAX_EXPRESSION_LENGTH = 4000
 
 _CONDITIONS = ast.Compare, ast.BoolOp, ast.Not, ast.Invert
+_PRODUCT_OPERATORS = ast.Mult, ast.Div, ast.USub, ast.UAdd
 _NOT_TRANSLATION = "~+~"  # Unlike `not`, it has the precedence of C's `!`.
 
 _OPERATORS: dict[type[ast.AST], Any] = COMMON_OPERATORS | {
@@ -89,13 +90,9 @@ def _has_condition(node: ast.expr) -> bool:
 
 
 def _apply_operator(node: ast.BinOp, *operands: _Operand) -> _Operand:
-    """`&` and `|` combine any booleans as conditions. `+` counts conditions, but adds flags like other values."""
-    are_conditions = (
-        isinstance(node.op, ast.BitAnd | ast.BitOr) or (isinstance(node.op, ast.Add) and _has_condition(child))
-        for child in (node.left, node.right)
-    )
-    pairs = zip(operands, are_conditions, strict=True)
-    values = (_convert_to_mask(item) if is_condition and item.is_boolean else item for item, is_condition in pairs)
+    """`&` and `|` combine booleans as conditions."""
+    is_logical = isinstance(node.op, ast.BitAnd | ast.BitOr)
+    values = (_convert_to_mask(item) if is_logical and item.is_boolean else item for item in operands)
     return _apply_operation(_OPERATORS[type(node.op)], *values)
 
 
@@ -147,6 +144,37 @@ def _compile_comparison(node: ast.Compare) -> Evaluate:
     return compare
 
 
+def _list_operands(node: ast.expr, operators: tuple[type[ast.AST], ...]) -> list[ast.expr]:
+    """Return the leaves of the tree of `operators` whose root is `node`."""
+    if isinstance(node, ast.BinOp) and isinstance(node.op, operators):
+        return _list_operands(node.left, operators) + _list_operands(node.right, operators)
+    if isinstance(node, ast.UnaryOp) and isinstance(node.op, operators):
+        return _list_operands(node.operand, operators)
+    return [node]
+
+
+def _compile_sum(node: ast.BinOp) -> Evaluate:
+    """A sum in which several terms have a condition or a flag combines them, as in `(a > 0) + 2 * (b > 0)`."""
+    terms = [_list_operands(term, _PRODUCT_OPERATORS) for term in _list_operands(node, (ast.Add, ast.Sub))]
+    evaluate_by_factor = {factor: _compile_node(factor) for term in terms for factor in term}
+    conditions = set(filter(_has_condition, evaluate_by_factor))
+
+    def combine_factors(item: ast.expr, values: dict[ast.expr, _Operand]) -> _Operand:
+        if item in values:
+            return values[item]
+        assert isinstance(item, ast.BinOp | ast.UnaryOp)
+        children = [item.left, item.right] if isinstance(item, ast.BinOp) else [item.operand]
+        return _apply_operation(_OPERATORS[type(item.op)], *(combine_factors(child, values) for child in children))
+
+    def add_terms(events: ak.Array) -> _Operand:
+        values = {factor: evaluate(events) for factor, evaluate in evaluate_by_factor.items()}
+        if sum(any(factor in conditions or values[factor].is_boolean for factor in term) for term in terms) > 1:
+            values |= {factor: _convert_to_mask(values[factor]) for factor in conditions if values[factor].is_boolean}
+        return combine_factors(node, values)
+
+    return add_terms
+
+
 def _compile_constant(value: float) -> Evaluate:
     number = float(value) if value >= 2**64 else value
     return lambda events: _create_operand(ak.Array(np.full(len(events), number)))
@@ -173,6 +201,8 @@ def _compile_node(node: ast.expr, *, is_condition: bool = False) -> Evaluate:
             return _compile_call(partial(_apply_operation, _OPERATORS[type(operator)]), [operand])
         case ast.BinOp(left, ast.BitOr(), right) if is_condition:
             return _compile_call(partial(_combine_conditions, np.logical_or), [left, right], is_condition=True)
+        case ast.BinOp(op=ast.Add() | ast.Sub()):
+            return _compile_sum(node)
         case ast.BinOp(left, binary_operator, right) if type(binary_operator) in _OPERATORS:
             return _compile_call(partial(_apply_operator, node), [left, right])
         case ast.BoolOp(boolean_operator, operands):
