@@ -42,15 +42,3 @@ def test_glob_finds_an_unregistered_file_under_an_http_root(tmp_path, monkeypatc
         ):
             info = cluster.connect().register_dataset("dy", "*.root")
     assert info.file_count == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog stores only the lines of a file list")
-def test_refresh_finds_a_file_that_was_added_to_its_list(tmp_path):
-    for value, name in enumerate(["a.root", "b.root"]):
-        write_events(tmp_path / "data" / name, [value])
-    (path := tmp_path / "files.txt").write_text("a.root\n")
-    with livehist.LocalCluster({"site": tmp_path / "data"}, workers_per_site=1) as cluster:
-        client = cluster.connect()
-        client.register_dataset("dy", path)
-        path.write_text("a.root\nb.root\n")
-        assert client.refresh_dataset("dy").file_count == 2

@@ -55,6 +55,7 @@ from livehist.model.client_messages import (
     CheckFiles,
     Datasets,
     DeleteDataset,
+    FileLists,
     ForgetStorageRoot,
     GetManifest,
     ListDatasets,
@@ -68,7 +69,7 @@ from livehist.model.client_messages import (
 from livehist.model.codec import Buffer, check_format_version, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import ShareDataset
-from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Manifest, Origin
+from livehist.model.files import DatasetInfo, FileListVersion, FilePattern, FileRecord, Manifest, Origin
 from livehist.model.urls import strip_credentials
 from livehist.storage.blobs.names import FILE_LIST_OWNER, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
@@ -170,7 +171,7 @@ class Catalog:
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
                     await self._migrate_entry(entry)
-            elif entry.format_version not in (2, 3):
+            elif entry.format_version not in (2, 3, 4):
                 check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
@@ -199,10 +200,19 @@ class Catalog:
             case ForgetStorageRoot() as message:
                 handler = functools.partial(self._forget_root, message.name, user)
                 return Reply(await self._requests.execute_once(user, message, handler))
+            case RefreshDataset(name, requests_file_lists=True) if blob := self._find_file_lists_blob(name, user):
+                return Reply(FileLists(decode(await self._blobs.get(blob), list[FileListVersion])))
             case AwaitScan(scan_id):
                 return await self._scans.await_scan(scan_id, request.user)
         scan_id = self._scans.start_scan(request, self._prepare_scan(request, user))
         return await self._scans.await_scan(scan_id, request.user)
+
+    def _find_file_lists_blob(self, name: str, user: str) -> str:
+        """Only a user who may refresh the data set sees the paths on its owner's machine."""
+        with contextlib.suppress(NotFoundError, AuthenticationError):  # The refresh reports these.
+            _authorize_change((entry := self._entries.resolve_name(name, user)).info, user)
+            return entry.file_lists_blob
+        return ""
 
     def get_dataset(self, name: str, user: str) -> DatasetInfo:
         return self._entries.describe_entry(self._entries.resolve_name(name, user), user)
@@ -237,12 +247,16 @@ class Catalog:
         allow_duplicates: bool = False,
         commit: Commit | None = None,
         index_table_blob: str = "",
+        file_lists: Sequence[FileListVersion] = (),
     ) -> DatasetInfo:
         """Store a public data set durably, replacing any other called `name`."""
         async with self.prepare_entry(name, owner, files, metadata or {}, patterns) as entry:
-            await self._commit_entry(
-                replace(entry, allow_duplicates=allow_duplicates, index_table_blob=index_table_blob), commit
-            )
+            entry = replace(entry, allow_duplicates=allow_duplicates, index_table_blob=index_table_blob)
+            with contextlib.ExitStack() as releases:
+                if file_lists:
+                    entry = replace(entry, file_lists_blob=await self._blobs.put("catalog", [encode(file_lists)]))
+                    releases.callback(self._blobs.release, entry.file_lists_blob)
+                await self._commit_entry(entry, commit)
         return entry.info
 
     @contextlib.asynccontextmanager
@@ -339,7 +353,7 @@ class Catalog:
             await self._store.commit(dict.fromkeys(keys, encode(ENTRY_FORMAT_VERSION)))
 
     def list_blobs(self) -> set[str]:
-        entry_blobs = ((entry.info.manifest_blob, entry.patterns_blob) for entry in self._entries.values())
+        entry_blobs = (entry.list_blobs() for entry in self._entries.values())
         source_blobs = (origin.sources.values() for _, origin in self.list_derived_datasets())
         return self._superseded_blobs.union(
             self.url_indexes.list_blobs(), self._unregistered_by_blob, *entry_blobs, *source_blobs
@@ -350,7 +364,7 @@ class Catalog:
         if (byte_count := self._blob_bytes_by_user.get(user)) is None:
             names = [blob for blob, info in self._unregistered_by_blob.items() if info.owner == user]
             for entry in (entry for entry in self._entries.values() if entry.info.owner == user):
-                names += entry.info.manifest_blob, entry.patterns_blob
+                names += entry.list_blobs()
                 names += self.url_indexes.list_table_blobs(entry.index_table_blob)
             byte_count = self._blob_bytes_by_user[user] = sum_blob_bytes(names)
         return byte_count
@@ -482,7 +496,15 @@ class Catalog:
                 owner = self._authorize_registration(name, user)
                 table_blob = await self.url_indexes.store_table(url_cache, files)
                 info = await self.add_dataset(
-                    name, owner, files, message.metadata, patterns, allow_duplicates, commit, table_blob
+                    name,
+                    owner,
+                    files,
+                    message.metadata,
+                    patterns,
+                    allow_duplicates,
+                    commit,
+                    table_blob,
+                    message.file_lists,
                 )
                 self._last_change_by_name[name] = request_number
         return Datasets([info], sorted(scan.unlisted_roots))
@@ -519,6 +541,8 @@ class Catalog:
                 f"data set {request.name!r} was made by a query, so it has no patterns to refresh"
             )
         message = RegisterDataset(entry.info.name, entry.info.metadata, entry.allow_duplicates, request.wait_for_hashes)
+        if entry.file_lists_blob:
+            message.file_lists = decode(await self._blobs.get(entry.file_lists_blob), list[FileListVersion])
         patterns = await self._blobs.get(entry.patterns_blob)
         return await self._register_dataset(
             message, patterns, user, request_number, entry, scan, commit, request.allow_missing

@@ -1,11 +1,13 @@
 """The ways to name a data set's files: globs, lists, {path: tree}, text file lists and coffea filesets."""
 
 import glob
+import hashlib
 import json
 import os
 import re
 import urllib.parse
-from collections.abc import Iterable, Mapping
+import warnings
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,7 +17,7 @@ from msgspec.structs import replace
 from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.events.wildcards import resolve_parent_directories, translate_brackets
 from livehist.file_service.patterns import is_absolute, is_explicit_path
-from livehist.model.files import FilePattern, is_url
+from livehist.model.files import FileListVersion, FilePattern, is_url
 from livehist.model.metadata import encode_metadata
 from livehist.model.urls import strip_credentials
 
@@ -34,6 +36,7 @@ _PATH_WITH_TREE = re.compile(r"(.+\.root(?:\.\d+)?):([^:]+)")
 class DatasetSpec(NamedTuple):
     patterns: list[FilePattern]
     metadata: dict[str, Any]
+    file_lists: Sequence[FileListVersion] = ()
 
 
 def check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[str, Any]:
@@ -103,6 +106,35 @@ def _load_source(source: Any) -> Any:
     return source.model_dump() if hasattr(source, "model_dump") else source
 
 
+def _describe_list(path: str | os.PathLike[str], name: str, content: Any) -> FileListVersion:
+    """`content` is parsed, so neither a comment nor the entry of another data set changes the digest."""
+    entry = content.get(name, content) if isinstance(content, Mapping) else content
+    digest = hashlib.sha256(json.dumps(entry).encode()).digest()
+    return FileListVersion(str(Path(path).expanduser().absolute()), name, digest)
+
+
+def _add_json_list(specification: DatasetSpec, name: str, source: Any, content: Any) -> DatasetSpec:
+    """`content` is what `_load_source` has returned for `source`."""
+    if not has_suffix(source, ".json"):
+        return specification
+    return specification._replace(file_lists=[*specification.file_lists, _describe_list(source, name, content)])
+
+
+def check_file_lists(dataset: str, versions: Iterable[FileListVersion]) -> None:
+    """Raise `RegistrationError` if a list differs from its version. It may have been reused for another data set."""
+    for version in versions:
+        if not os.path.exists(path := version.path):
+            message = f"file list {path} is not on this machine, so the refresh repeats the patterns that it had"
+            warnings.warn(message, RuntimeWarning, stacklevel=3)
+            continue
+        content = _load_source(path) if has_suffix(path, ".json") else _read_text_list(path)
+        if _describe_list(path, version.name, content).digest != version.digest:
+            raise RegistrationError(
+                f"file list {path} has changed since data set {dataset!r} was registered; register the data set again "
+                "to use its present content, or refresh with ignore_file_lists to repeat its previous patterns"
+            )
+
+
 def _parse_path(path: str, tree: str) -> FilePattern:
     if file_url := _FILE_URL.fullmatch(path):
         path = urllib.parse.unquote(file_url[1])
@@ -130,14 +162,17 @@ def _parse_file_entry(path: str, value: Any, tree: str) -> FilePattern:
     return _parse_path(path, value or tree)
 
 
-def _parse_item(item: Any, tree: str) -> list[FilePattern]:
+def _parse_item(name: str, item: Any, tree: str, file_lists: list[FileListVersion]) -> list[FilePattern]:
+    """If `item` is a text file list, append its version to `file_lists`."""
     if isinstance(item, FilePattern):
         return [item]
     if isinstance(item, Mapping):
         return [_parse_file_entry(str(path), value, tree) for path, value in item.items()]
     if not isinstance(item, str | os.PathLike):
         raise InvalidRequestError(f"a file pattern must be a string or a path, not {type(item).__name__}")
-    paths = _read_text_list(item) if has_suffix(item, TEXT_LIST_SUFFIXES) else [os.fspath(item)]
+    paths = [os.fspath(item)]
+    if has_suffix(item, TEXT_LIST_SUFFIXES):
+        file_lists.append(_describe_list(item, name, paths := _read_text_list(item)))
     return [_parse_path(path, tree) for path in paths]
 
 
@@ -149,22 +184,24 @@ def _override_trees(files: Any, tree: str) -> Any:
     }
 
 
-def _parse_entry(name: str, files: Any, tree: str) -> DatasetSpec:
+def _parse_entry(name: str, source: Any, tree: str) -> DatasetSpec:
     """Parse the value of one data set in a fileset."""
-    files, metadata, mistaken_items = _load_source(files), None, []
+    content = files = _load_source(source)
+    metadata, mistaken_items, file_lists = None, [], list[FileListVersion]()
     if isinstance(files, Mapping) and "files" in files:
         mistaken_items = [(key, files[key]) for key in sorted(_MISTAKEN_TREE_KEYS.intersection(files))]
         files, tree, metadata = files["files"], files.get("treename") or tree, files.get("metadata")
     if not isinstance(tree, str) or not isinstance(metadata, Mapping | None):
         raise InvalidRequestError(f"data set {name!r} needs a string as its tree and a mapping as its metadata")
     is_sequence = isinstance(files, Iterable) and not isinstance(files, str | Mapping)
-    patterns = [pattern for item in (files if is_sequence else [files]) for pattern in _parse_item(item, tree)]
+    items = files if is_sequence else [files]
+    patterns = [pattern for item in items for pattern in _parse_item(name, item, tree, file_lists)]
     if not patterns:
         raise RegistrationError(f"data set {name!r} names no file")
     for key, value in mistaken_items:
-        if any(item.tree != value for item in patterns):
+        if value != tree and any(item.tree != value for item in patterns):
             raise InvalidRequestError(f"data set {name!r} has the key {key!r}, but its tree belongs in 'treename'")
-    return DatasetSpec(patterns, dict(metadata or {}))
+    return _add_json_list(DatasetSpec(patterns, dict(metadata or {}), file_lists), name, source, content)
 
 
 def _is_fileset(source: Any) -> bool:
@@ -175,10 +212,12 @@ def _is_fileset(source: Any) -> bool:
 
 def parse_fileset(fileset: Any, tree: str = "Events") -> dict[str, DatasetSpec]:
     """Parse a coffea fileset, or the JSON file at that path. `tree` applies where the fileset names none."""
-    fileset = _load_source(fileset)
-    if not isinstance(fileset, Mapping) or not fileset:
+    content = _load_source(fileset)
+    if not isinstance(content, Mapping) or not content:
         raise InvalidRequestError("a fileset must be a non-empty mapping from data set names to their files")
-    return {name: _parse_entry(name, files, tree) for name, files in fileset.items()}
+    return {
+        name: _add_json_list(_parse_entry(name, files, tree), name, fileset, content) for name, files in content.items()
+    }
 
 
 def parse_runner_fileset(fileset: Any, treename: str | None) -> dict[str, DatasetSpec]:
@@ -199,9 +238,11 @@ def parse_runner_fileset(fileset: Any, treename: str | None) -> dict[str, Datase
 
 def parse_dataset(name: str, source: Any, tree: str = "Events") -> DatasetSpec:
     """Parse the `patterns` argument of `Client.register_dataset`. Of a fileset, take the entry called `name`."""
-    source = _load_source(source)
-    if _is_fileset(source):
-        if name not in source and len(source) > 1:
-            raise InvalidRequestError(f"the fileset has no data set {name!r}, only {', '.join(map(repr, source))}")
-        source = source[name] if name in source else next(iter(source.values()))
-    return _parse_entry(name, source, tree)
+    if isinstance(source, DatasetSpec):
+        return source
+    content = entry = _load_source(source)
+    if _is_fileset(content):
+        if name not in content and len(content) > 1:
+            raise InvalidRequestError(f"the fileset has no data set {name!r}, only {', '.join(map(repr, content))}")
+        entry = content[name] if name in content else next(iter(content.values()))
+    return _add_json_list(_parse_entry(name, entry, tree), name, source, content)

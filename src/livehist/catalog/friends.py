@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from livehist.catalog.file_lists import parse_dataset
+from livehist.catalog.file_lists import DatasetSpec, parse_dataset
 from livehist.catalog.friend_pairing import ListedFiles, pair_files
 from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
@@ -14,14 +14,15 @@ from livehist.model.files import FilePattern, FileRecord, FriendPart
 from livehist.tasks import run_gil_bound
 
 
-def parse_friend_patterns(friends: Mapping[str, Any], tree: str) -> list[FilePattern]:
+def add_friend_patterns(main: DatasetSpec, friends: Mapping[str, Any], tree: str) -> DatasetSpec:
     if not isinstance(friends, Mapping):
         raise InvalidRequestError(f"friends must be a dict of patterns by name, not {friends!r:.200}")
-    return [
-        replace(pattern, friend=check_target_name("each key of friends", name))
-        for name, patterns in friends.items()
-        for pattern in parse_dataset(name, patterns, tree).patterns
-    ]
+    patterns, file_lists = list(main.patterns), list(main.file_lists)
+    for name, source in friends.items():
+        friend = parse_dataset(check_target_name("each key of friends", name), source, tree)
+        patterns += (replace(pattern, friend=name) for pattern in friend.patterns)
+        file_lists += friend.file_lists
+    return DatasetSpec(patterns, main.metadata, file_lists)
 
 
 def list_with_friends(files: Sequence[FileRecord]) -> list[FileRecord]:

@@ -16,7 +16,8 @@ from livehist.model.files import DatasetInfo
 ADMIN_USER = "admin"
 DATASET_PREFIX = "datasets/"
 # Versions 1 and 2 have no `shared_with`, so their derived data sets are public. Up to 3, origins have no `lineages`.
-ENTRY_FORMAT_VERSION = 4
+# Up to 4, entries have no `file_lists_blob`.
+ENTRY_FORMAT_VERSION = 5
 MAX_NAME_LENGTH = 512
 _NEIGHBOR_COUNT = 4
 
@@ -30,6 +31,7 @@ class CatalogEntry(Struct, frozen=True):
     """`patterns_blob` holds the encoded `list[FilePattern]` that a refresh repeats. See also `UrlIndexes`.
 
     `index_version` is the `INTERPRETATION_VERSION` of the files' stored indexes.
+    `file_lists_blob` holds the encoded `list[FileListVersion]` that the patterns were read from, if there are any.
     """
 
     info: DatasetInfo
@@ -38,6 +40,10 @@ class CatalogEntry(Struct, frozen=True):
     index_table_blob: str = ""
     format_version: int = ENTRY_FORMAT_VERSION
     index_version: int = 0
+    file_lists_blob: str = ""
+
+    def list_blobs(self) -> list[str]:
+        return list(filter(None, (self.info.manifest_blob, self.patterns_blob, self.file_lists_blob)))
 
     @property
     def key(self) -> str:

@@ -92,9 +92,9 @@ def register_dataset(
         with _show_scan_progress() as report_progress:
             info = client.register_dataset(
                 dataset,
-                specification.patterns,
+                specification,
                 tree,
-                metadata=specification.metadata | overrides,
+                metadata=overrides,
                 allow_duplicates=allow_duplicates,
                 friends=friends,
                 wait_for_hashes=wait_for_hashes,
@@ -111,12 +111,19 @@ def refresh_dataset(
     allow_missing: Annotated[
         bool, Option("--allow-missing", help="Drop the files of directories that are now empty or absent.")
     ] = False,
+    ignore_file_lists: Annotated[
+        bool, Option("--ignore-file-lists", help="Repeat the previous patterns although their file list has changed.")
+    ] = False,
     wait_for_hashes: _WaitForHashes = True,
 ) -> None:
-    """Repeat a registration, to take in added, changed and removed files. A file list is not read again."""
+    """Repeat a registration, to take in added, changed and removed files."""
     with _show_scan_progress() as report_progress:
         info = client.refresh_dataset(
-            name, allow_missing=allow_missing, wait_for_hashes=wait_for_hashes, report_progress=report_progress
+            name,
+            allow_missing=allow_missing,
+            ignore_file_lists=ignore_file_lists,
+            wait_for_hashes=wait_for_hashes,
+            report_progress=report_progress,
         )
     print_line(f"Refreshed {summarize_dataset(info)}")
 

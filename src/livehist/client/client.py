@@ -19,8 +19,15 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from livehist.catalog.file_lists import DatasetSpec, add_local_path, check_metadata, parse_dataset, parse_fileset
-from livehist.catalog.friends import parse_friend_patterns
+from livehist.catalog.file_lists import (
+    DatasetSpec,
+    add_local_path,
+    check_file_lists,
+    check_metadata,
+    parse_dataset,
+    parse_fileset,
+)
+from livehist.catalog.friends import add_friend_patterns
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
@@ -145,11 +152,11 @@ class Client:
         `friends` is {name: patterns} of files that have further branches for the same events.
         Without `wait_for_hashes`, large files are hashed in the background, and queries read them unchecked until then.
         """
-        specification = parse_dataset(name, patterns, tree)
+        specification = add_friend_patterns(parse_dataset(name, patterns, tree), friends or {}, tree)
         metadata = check_metadata(name, specification.metadata) | check_metadata(name, metadata)
         request = messages.RegisterDataset(name, metadata, bool(allow_duplicates), bool(wait_for_hashes))
-        payload = _encode_patterns([*specification.patterns, *parse_friend_patterns(friends or {}, tree)])
-        response = self._run_scan(request, [payload], report_progress)
+        request.file_lists = list(specification.file_lists)
+        response = self._run_scan(request, [_encode_patterns(specification.patterns)], report_progress)
         return _list_dataset_infos(response)[0]
 
     def refresh_dataset(
@@ -157,17 +164,20 @@ class Client:
         name: str,
         *,
         allow_missing: bool = False,
+        ignore_file_lists: bool = False,
         wait_for_hashes: bool = True,
         report_progress: ReportProgress | None = None,
     ) -> DatasetInfo:
         """Register `name` again with its original patterns, to take in added, changed and removed files.
 
-        A file list or fileset is not read again: after editing one, call `register_dataset`.
+        Without `ignore_file_lists`, fail if a file list or JSON fileset has been edited since the registration.
         Without `allow_missing`, fail if all files of a directory have disappeared, as on an unmounted file system.
         """
-        response = self._run_scan(
-            messages.RefreshDataset(name, bool(allow_missing), bool(wait_for_hashes)), [], report_progress
-        )
+        build_request = functools.partial(messages.RefreshDataset, name, bool(allow_missing), bool(wait_for_hashes))
+        response = self._run_scan(build_request(requests_file_lists=not ignore_file_lists), [], report_progress)
+        if isinstance(response.message, messages.FileLists):
+            check_file_lists(name, response.message.versions)
+            response = self._run_scan(build_request(), [], report_progress)
         return _list_dataset_infos(response)[0]
 
     def verify_dataset(self, name: str, *, report_progress: ReportProgress | None = None) -> list[str]:

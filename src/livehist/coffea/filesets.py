@@ -104,7 +104,7 @@ class Fileset:
         """Find the files, and omit those with errors of `skipped_classes`."""
         datasets = {
             name: DatasetSpec(list(map(_resolve_pattern, patterns)), _select_plain_metadata(name, metadata))
-            for name, (patterns, metadata) in self._datasets.items()
+            for name, (patterns, metadata, _) in self._datasets.items()
         }
         resolved = client.resolve_datasets(datasets, skips_unreadable=True)
         problems = [f"data set {name}: {text}" for name, item in resolved.items() for text in item.resolution.problems]
@@ -120,7 +120,7 @@ class Fileset:
 
     def _build_entry(self, dataset: str) -> FilesetEntry:
         """A file that several patterns match has the first path that names it."""
-        (patterns, metadata), resolved = self._datasets[dataset], self.resolved[dataset]
+        (patterns, metadata, _), resolved = self._datasets[dataset], self.resolved[dataset]
         path_by_name: dict[str, str] = {}
         for item, indexes in zip(patterns, resolved.resolution.file_indexes, strict=True):
             for file in map(resolved.files.__getitem__, indexes):

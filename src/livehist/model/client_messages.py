@@ -6,7 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 from pyroaring import BitMap
 
-from livehist.model.files import DatasetInfo, FilePattern
+from livehist.model.files import DatasetInfo, FileListVersion, FilePattern
 from livehist.model.message import Message
 from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
 
@@ -45,14 +45,23 @@ class RegisterDataset(Mutation):
     metadata: dict[str, Any] = {}
     allow_duplicates: bool = False
     wait_for_hashes: bool = False
+    file_lists: list[FileListVersion] = []
 
 
 class RefreshDataset(Mutation):
-    """Repeat the registration with its original patterns. Answered with `Datasets`."""
+    """Repeat the registration with its original patterns. Answered with `Datasets`.
+
+    With `requests_file_lists`, it has no effect if the data set has any, and is answered with `FileLists`.
+    """
 
     name: str
     allow_missing: bool = False
     wait_for_hashes: bool = False
+    requests_file_lists: bool = False
+
+
+class FileLists(Message):
+    versions: list[FileListVersion]
 
 
 class DeleteDataset(Mutation):

@@ -115,6 +115,17 @@ class FilePattern(Struct, frozen=True, omit_defaults=True):
     friend: str = ""
 
 
+class FileListVersion(Struct, frozen=True):
+    """A text file list or JSON fileset at the client's absolute `path`.
+
+    `digest` covers what it stated for the data set or friend `name` at registration.
+    """
+
+    path: str
+    name: str
+    digest: bytes
+
+
 class Lineage(Struct, frozen=True):
     """How a query has read a version of the skim `name`, which `roots` trace back to files that no query wrote.
 
