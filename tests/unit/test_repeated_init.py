@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from cryptography import x509
 
-from livehist.deploy.config import load_config
+from livehist.deploy.config import encode_config, load_config
 from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology, WorkerSpec
 from livehist.errors import InvalidRequestError
@@ -30,7 +30,7 @@ def read_files(directory):
 @pytest.fixture(params=["current", "188a457"])
 def forget_generated_configs(request, tmp_path):
     """Release 188a457 did not record what it had generated."""
-    return lambda: [path.unlink() for path in tmp_path.glob("secrets/generated/*") if request.param != "current"]
+    return lambda: [path.unlink() for path in tmp_path.glob("generated/*") if request.param != "current"]
 
 
 def test_edits_are_kept_while_the_topology_changes(tmp_path, forget_generated_configs):
@@ -66,7 +66,7 @@ def test_conflicting_edit_is_refused_and_nothing_is_written(tmp_path, forget_gen
 @pytest.mark.parametrize("settings", [{"metrics_host": "0.0.0.0"}, {"state_directory": "/large"}])
 def test_setting_that_may_come_from_an_unrecorded_topology_is_neither_kept_nor_reset(tmp_path, settings):
     initialize_cluster(build_topology({"a": []}, **settings), tmp_path)
-    shutil.rmtree(tmp_path / "secrets")
+    shutil.rmtree(tmp_path / "generated")
     with pytest.raises(InvalidRequestError, match=r"(metrics_\w+|state_directory) differs"):
         initialize_cluster(build_topology({"a": []}), tmp_path)
 
@@ -83,7 +83,6 @@ def test_replacing_the_keys_keeps_the_names_of_the_nodes(tmp_path):
     assert not {(tmp_path / name).read_text() for name in ("ca.pem", "client.toml")}.intersection(credentials)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-replacing_credentials_renames_workers.md")
 def test_nodes_keep_their_names_without_both_subdirectories(tmp_path):
     initialize_cluster(build_topology({"a": ["host"], "b": ["host"]}, masters=["master"]), tmp_path)
     topology = build_topology({"b": ["host"]}, masters=["master"])
@@ -91,6 +90,47 @@ def test_nodes_keep_their_names_without_both_subdirectories(tmp_path):
     for name in ("nodes", "secrets"):
         shutil.rmtree(tmp_path / name)
     assert list(describe_nodes(initialize_cluster(topology, tmp_path), "worker")) == ["worker-host-2"]
+
+
+def test_deleting_the_secrets_replaces_the_token_and_keeps_every_edit(tmp_path):
+    topology = build_topology({"a": ["node"], "b": [], "c": []})
+    old_token = initialize_cluster(topology, tmp_path)[0].admin_token
+    assert not any(old_token.encode() in content for content in read_files(tmp_path / "generated").values())
+    worker_path = edit_config(tmp_path, "worker-node", submaster_addresses=["head-a:7404"])
+    shutil.rmtree(tmp_path / "secrets")
+    assert initialize_cluster(topology, tmp_path)[0].admin_token != old_token
+    assert load_config(worker_path).submaster_addresses == ["head-a:7404"]
+
+
+def test_edited_token_and_etcd_table_are_kept(tmp_path, forget_generated_configs):
+    topology = build_topology({"a": [], "b": [], "c": []})
+    etcd = msgspec.to_builtins(initialize_cluster(topology, tmp_path)[0].etcd) | {"listen_peer_port": 9000}
+    edit_config(tmp_path, "master-head-a", etcd=etcd)
+    forget_generated_configs()
+    assert initialize_cluster(topology, tmp_path)[0].etcd.listen_peer_port == 9000
+    edit_config(tmp_path, "master-head-a", admin_token=(token := 48 * "a"))
+    assert initialize_cluster(topology, tmp_path)[0].admin_token == token
+
+
+def test_what_may_be_lost_without_a_record_is_reported(tmp_path, caplog):
+    initialize_cluster(topology := build_topology({"a": ["node"], "b": []}), tmp_path)
+    path = edit_config(tmp_path, "worker-node", submaster_addresses=["head-a:7404"])
+    for names in (["generated"], ["generated", "nodes"]):
+        for name in names:
+            shutil.rmtree(tmp_path / name)
+        initialize_cluster(topology, tmp_path)
+    assert [record.args for record in caplog.records] == [("submaster_addresses", ["head-a:7404"], path), (tmp_path,)]
+
+
+def test_record_under_the_secrets_is_migrated(tmp_path):
+    initialize_cluster(build_topology({"a": ["host"], "b": ["host"]}, masters=["master"]), tmp_path)
+    configs = initialize_cluster(topology := build_topology({"b": ["host"]}, masters=["master"]), tmp_path)
+    expected_files = read_files(tmp_path / "generated")
+    (tmp_path / "generated").rename(tmp_path / "secrets/generated")
+    (tmp_path / "secrets/generated/master-master.toml").write_bytes(encode_config(configs[0]))
+    shutil.rmtree(tmp_path / "nodes")
+    assert initialize_cluster(topology, tmp_path) == configs
+    assert (read_files(tmp_path / "generated"), read_files(tmp_path / "secrets/generated")) == (expected_files, {})
 
 
 def test_absent_configuration_of_a_known_node_is_reported(tmp_path, caplog):

@@ -1,18 +1,25 @@
 """The directory with a cluster's secrets, its administrator's client.toml, and one subdirectory per node."""
 
 import functools
+import hashlib
 import secrets
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from livehist.client.settings import URL_PREFIX, ClientSettings, save_settings
 from livehist.deploy.certificates import CertificateAuthority
-from livehist.deploy.config import MasterConfig, NodeConfig, encode_config
+from livehist.deploy.config import MasterConfig, NodeConfig, decode_config, encode_config
 from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
 from livehist.transport.credentials import TlsFiles
 
 NODE_TLS_FILES = TlsFiles("ca.pem", "node.pem", "node.key")
 ETCD_TLS_FILES = TlsFiles("etcd-ca.pem", "etcd.pem", "etcd.key")
+
+
+def hash_admin_token(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
 
 
 class ConfigDirectory:
@@ -36,11 +43,26 @@ class ConfigDirectory:
         return names | self._node_authority.list_names()
 
     def get_generated_path(self, name: str) -> Path:
-        """Return the path of the node's configuration as the topology gave it, without the operator's edits."""
-        return self.path / "secrets" / "generated" / f"{name}.toml"
+        """Return the path of the node's configuration as the topology gave it, without the operator's edits.
+
+        It outlasts both the move of nodes/ to the machines and the deletion of leaked secrets/.
+        """
+        return self.path / "generated" / f"{name}.toml"
 
     def list_generated_paths(self) -> list[Path]:
-        return sorted(self.path.glob("secrets/generated/*.toml"))
+        return sorted(self.path.glob("generated/*.toml"))
+
+    def write_generated_config(self, config: NodeConfig, suffix: str = ".toml") -> Path:
+        if isinstance(config, MasterConfig):
+            config = replace(config, admin_token=hash_admin_token(config.admin_token))
+        write_private_file(path := self.get_generated_path(config.name).with_suffix(suffix), encode_config(config))
+        return path
+
+    def migrate_generated_configs(self) -> None:
+        """Move them out of secrets/, where an earlier release wrote them."""
+        for path in sorted(self.path.glob("secrets/generated/[!.]*")):
+            self.write_generated_config(decode_config(path), path.suffix)
+            path.unlink()
 
     def revoke_node(self, name: str) -> None:
         """Make the nodes that are written from now on refuse every certificate that `name` has had."""

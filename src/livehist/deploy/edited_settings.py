@@ -1,18 +1,22 @@
 """Keeps an operator's edits of node.toml through a repeated `cluster init`."""
 
+import logging
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
 from livehist.deploy.config import NodeConfig
+from livehist.deploy.config_directory import hash_admin_token
 from livehist.errors import InvalidRequestError
 
 T = TypeVar("T", bound=NodeConfig)
 
+logger = logging.getLogger(__name__)
+
 # Without a record of what `init` generated, the keys that connect the nodes count as unedited, a difference in those
 # that a topology can set is a conflict, and all others count as edited.
-_CONNECTION_KEYS = {"admin_token", "etcd", "master_addresses", "site", "site_names", "submaster_addresses", "tls"}
+_CONNECTION_KEYS = {"admin_token", "master_addresses", "site", "site_names", "submaster_addresses"}
 _TOPOLOGY_KEYS = {
     *("address", "listen_address", "metrics_host", "metrics_port", "external_etcd", "package_index"),
     *("state_directory", "storage_roots", "slot_count", "execution_log"),
@@ -22,15 +26,21 @@ _TOPOLOGY_KEYS = {
 def merge_edited_settings(path: Path, edited: T, previous: T | None, generated: T) -> T:
     """Return `generated` with the changes that turned `previous` into `edited`, which is at `path`.
 
-    `previous` is the earlier result of the topology, or None if that was not recorded.
+    `previous` is the earlier result of the topology, with the hash of its admin token, or None if it was not recorded.
     """
     values: dict[str, Any] = {}
     for key in generated.__struct_fields__:
         edited_value, new_value = getattr(edited, key), getattr(generated, key)
         if previous is not None:
             old_value = getattr(previous, key)
+            if key == "admin_token" and old_value == hash_admin_token(edited_value):
+                old_value = edited_value
+            elif key == "admin_token" and old_value == hash_admin_token(new_value):
+                old_value = new_value
         elif key in _CONNECTION_KEYS:
             old_value = edited_value
+            if edited_value != new_value and key != "admin_token":
+                logger.warning("replacing %s = %r in %s; repeat the edit if it was one", key, edited_value, path)
         else:
             old_value = msgspec.UNSET if key in _TOPOLOGY_KEYS else new_value
         if key == "hidden_paths":

@@ -6,12 +6,11 @@ from pathlib import Path
 
 import msgspec
 
-from livehist.deploy.config import MasterConfig, NodeConfig, decode_config, encode_config
+from livehist.deploy.config import MasterConfig, NodeConfig, decode_config
 from livehist.deploy.config_directory import ConfigDirectory
 from livehist.deploy.edited_settings import merge_edited_settings
 from livehist.deploy.topology import Topology, TopologyPlanner
 from livehist.errors import InvalidRequestError
-from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
 
 logger = logging.getLogger(__name__)
@@ -57,10 +56,15 @@ def initialize_cluster(
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid topology: {error}") from error
     directory = ConfigDirectory(output_directory)
-    # The last three are relative to a node's directory, for machines that receive the whole output directory.
-    hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../client.toml"]
+    directory.migrate_generated_configs()
+    # The last four are relative to a node's directory, for machines that receive the whole output directory.
+    hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../generated", "../../client.toml"]
     # Release 188a457 did not record what it generated.
     previous_configs = list(map(decode_config, directory.list_generated_paths() or directory.list_config_paths()))
+    if not previous_configs and directory.client_settings_path.exists():
+        logger.warning(
+            "%s has no record of its nodes; compare the names and addresses with the installed ones", directory.path
+        )
     generated_configs = TopologyPlanner(topology, base_directory, previous_configs).build_configs(
         directory.load_secret("admin_token"), hidden_paths
     )
@@ -70,7 +74,7 @@ def initialize_cluster(
     obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
     for config, generated in zip(configs, generated_configs, strict=True):
         config_path = directory.write_node(config)
-        write_private_file(generated_path := directory.get_generated_path(config.name), encode_config(generated))
+        generated_path = directory.write_generated_config(generated)
         config_path.with_name(f"livehist-{config.name}.service").write_text(_build_systemd_unit(topology, config))
         obsolete_paths -= {config_path, generated_path}
     for config_path in obsolete_paths:
@@ -123,7 +127,7 @@ def _revoke_nodes(
         if role_by_name.get(name) == "master":
             raise InvalidRequestError(
                 f"cannot revoke {name}: a master also has the admin token and an etcd key; "
-                f"delete admin_token and *.pem in {directory.path / 'secrets'} to replace every credential"
+                f"delete {directory.path / 'secrets'} to replace every credential"
             )
     old, new = ({(c.name, split_address(c.address)[0]) for c in items} for items in (previous_configs, configs))
     for name in certified_names.difference(role_by_name).union(revoked_names, (name for name, _ in old - new)):
