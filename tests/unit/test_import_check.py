@@ -82,31 +82,14 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
     project.write_file("config.py", SET_ORDER_MODULE)
     script = """
         import livehist, config
-        for name in ('orders', 'parts', 'holders', 'pattern', 'keys'):
-            analysis = getattr(config, f'describe_{name}')
-            expected = analysis(None)
-            print(livehist.run_local(analysis, "events.root").outputs == expected)
-        for name in ('locked', 'table', 'compiled', 'enum', 'default', 'linked', 'zipped', 'views'):
-            analysis = getattr(config, f'read_{name}')
-            try:
-                livehist.run_local(analysis, "events.root")
-            except livehist.QueryFailedError as error:
-                print(error)
+        for name, analysis in list(vars(config).items()):
+            if name.startswith(("describe_", "read_")):
+                print(name, livehist.run_local(analysis, "events.root").outputs == analysis(None))
     """
     project.write_file("script.py", script)
-    environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
+    environment = os.environ | {"PYTHONHASHSEED": "random", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
-    assert output.startswith("True\n" * 5)
-    assert output.count("shares with another variable") == 2
-    for name in (
-        "config.LOCKED",
-        "config.TABLE",
-        "compiled into <lambda>",
-        "config.Channel",
-        "config.get_first",
-        "config.LETTERS",
-    ):
-        assert f"{name} has another value" in output
+    assert output.count("True") == 13, output
 
 
 def compute_outputs_without_file(project, monkeypatch, source):

@@ -1,9 +1,5 @@
 """Known cases in which a query differs from a single process. The README lists them."""
 
-import os
-import subprocess
-import sys
-
 import pytest
 
 from livehist.errors import QueryFailedError
@@ -87,26 +83,6 @@ def test_large_cached_buffer_may_have_been_used_on_the_client(project):
     """)
     analysis([1])
     assert project.compute_outputs(analysis) == 30
-
-
-@pytest.mark.xfail(strict=True, reason="a module's list gets the client's order, and a new set has the executor's")
-def test_list_from_a_set_may_be_paired_with_the_same_set_in_a_function(project):
-    source = "CODES = list(map(ord, set('abcdefgh')))\ndef process(_): return dict(zip(set('abcdefgh'), CODES))"
-    project.write_file("analysis.py", source)
-    script = "import analysis, livehist; print(livehist.run_local(analysis.process, 'events.root').outputs['a'])"
-    environment = os.environ | {"PYTHONHASHSEED": "1"}
-    assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "97\n"
-
-
-@pytest.mark.xfail(strict=True, reason="sets are refilled before the first chunk, so that all chunks see one order")
-def test_set_keeps_the_order_that_it_had_during_the_import(project):
-    analysis = project.load_module("""
-        RUNS = set(range(0, 4000, 40))
-        for run in range(200, 3800, 40): RUNS.remove(run)
-        ORDER = list(RUNS)
-        def process(events): return [list(RUNS) == ORDER]
-    """)
-    assert project.compute_outputs(analysis) == [True] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="a generated name differs in each import, so the client's is shipped")

@@ -291,12 +291,15 @@ class FunctionCaches:
         check, expected = self._import_check, None if is_cleared else self._client_results.get(function, {}).get(call)
         if expected is None or compute_digest([result], check.directories) == expected.digest:
             return result
+        has_summary = expected.summary is not None and check.has_summary(result, expected.summary)
+        if not has_summary:
+            check.require_hash_secret(f"the cached result of {_get_name(function)}")
         if expected.values:
             if expected.digest:  # The merged result is part of the initial state from now on.
                 values = (self._merge_result(function, result, expected.values[0]),)
                 expected = self._client_results[function][call] = expected._replace(digest=b"", values=values)
             return expected.values[0]
-        if expected.summary is None or not check.has_summary(result, expected.summary):
+        if not has_summary:
             raise self._build_refusal(function)
         return result
 

@@ -1,7 +1,8 @@
 """An executor's import of the shipped modules, and its comparison with the client's.
 
-Only here do the hash seed, the installed packages and the files at absolute paths show their effects. A variable that
-differs gets the client's value. The analysis is refused if it, or what the import derived from it, cannot.
+Only here do the hash secret, the installed packages and the files at absolute paths show their effects. If a variable
+differs, the import is repeated in an executor with the client's hash secret. One that still differs gets the client's
+value. The analysis is refused if it, or what the import derived from it, cannot.
 """
 
 import enum
@@ -10,15 +11,16 @@ import os
 import sys
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.frozen_values import compute_current_keys
+from livehist.executor.protocol import SharedStatus
 from livehist.executor.value_merging import ValueMerger, list_links
 from livehist.executor.withheld_inputs import WithheldInputGuard
-from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
+from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import get_package_version, list_package_names
@@ -27,8 +29,20 @@ from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
+from livehist.system.hash_secret import get_hash_secret
 
 _MISSING = object()
+
+
+class HashSecretCheck(NamedTuple):
+    """`client_secret` is empty in queries that an earlier version has stored."""
+
+    client_secret: bytes
+    status: SharedStatus
+
+    @property
+    def has_other_secret(self) -> bool:
+        return self.client_secret not in (b"", get_hash_secret())
 
 
 class ImportCheck:
@@ -37,7 +51,14 @@ class ImportCheck:
     `cached_functions` may have results that `get_replacement` replaces.
     """
 
-    def __init__(self, artifact: AnalysisArtifact, directories: Collection[Path], guard: WithheldInputGuard) -> None:
+    def __init__(
+        self,
+        artifact: AnalysisArtifact,
+        directories: Collection[Path],
+        guard: WithheldInputGuard,
+        secret_check: HashSecretCheck,
+    ) -> None:
+        self._secret_check = secret_check
         self._expected, self._constants, self._guard = artifact.expected_import, artifact.assigned_constants, guard
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []
@@ -70,6 +91,18 @@ class ImportCheck:
         self._check_variables()
         self._guard.withhold_defaults(map(os.fsdecode, self._expected.defaulted_names))
 
+    def require_hash_secret(self, subject: str) -> None:
+        """End the run unless this process has the client's hash secret, on which `subject` may depend.
+
+        The daemon repeats the run with that secret, so the refusal reaches the user only if the kernel prevents that.
+        """
+        if self._secret_check.has_other_secret:
+            self._secret_check.status.needs_hash_secret = True
+            self._guard.refuse_analysis(
+                f"{subject} may depend on the order of a set or on hash(), and this worker needs ptrace to reproduce "
+                "those of the client. Sort the set, or start the client with PYTHONHASHSEED=0."
+            )
+
     def get_replacement(self, value: Any) -> Any:
         return self._replacements.get(id(value), (value, value))[1]
 
@@ -88,9 +121,10 @@ class ImportCheck:
             for variable, value in self._values.items()
             if expectations[variable].has_value and not self._has_equal_digest(variable, value, expectations[variable])
         ]
+        if self._secret_check.has_other_secret:
+            self._check_hash_independence({key: expectations[key] for key in (*differences, *unchecked)})
         client_values = self._load_client_values() if differences else {}
         if self._has_other_packages():
-            self._check_orders({key: client_values[key] for key in differences if key in client_values})
             if not (self._guard.missing_packages or self._guard.missing_paths):
                 return
             client_values = {}
@@ -109,11 +143,12 @@ class ImportCheck:
         versions = self._expected.package_versions.items()
         return any(get_package_version(name) not in (None, version) for name, version in versions)
 
-    def _check_orders(self, client_values: Mapping[Variable, Any]) -> None:
-        for variable, client_value in client_values.items():
-            (merger := self.create_merger()).merge_values(self._values[variable], client_value)
-            if merger.has_moved_items:
-                raise self.build_refusal(str(variable))
+    def _check_hash_independence(self, expectations: Mapping[Variable, ExpectedVariable]) -> None:
+        if self._expected.iterated_set is not None:
+            self.require_hash_secret(self._expected.iterated_set)
+        for variable, expected in expectations.items():
+            if expected.library_name is None and not self.has_summary(self._values[variable], expected.summary):
+                self.require_hash_secret(str(variable))
 
     def _check_links(self, differences: list[Variable]) -> None:
         """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
@@ -137,6 +172,7 @@ class ImportCheck:
                 if is_changed:  # The members or fields of such a class are fixed when it is created.
                     raise self.build_refusal(f"{variable.module_name}.{owner.__qualname__}")
                 continue
+            self.require_hash_secret(str(variable))
             variable.set_value(value)
             has_changes |= is_changed
             if type(own) not in SCALAR_TYPES:
@@ -144,19 +180,8 @@ class ImportCheck:
         for function, key in compute_current_keys().items() if has_changes else ():
             if key != keys[function]:
                 raise self.build_refusal(f"a global that the import compiled into {function.__qualname__}")
-        self._check_sets(merger.reordered_lengths if has_changes else set())
         self.cached_functions = list(filter(has_plain_entries, self._values.values()))
         return has_changes
-
-    def _check_sets(self, reordered_lengths: set[int]) -> None:
-        """A set keeps the executor's order, so the analysis must not pair it with a sequence that was built from it."""
-        for item in self._expected.variables if reordered_lengths - {0, 1} else ():
-            variable = Variable(item.module_name, item.path)
-            is_own = item.is_named and item.library_name is None
-            for part in list_reachable_objects(self._values.get(variable) if is_own else None):
-                is_candidate = isinstance(part, set | frozenset) and len(part) in reordered_lengths - {0, 1}
-                if is_candidate and not all(isinstance(member, int | float) for member in part):
-                    raise self.build_refusal(f"the order of the set in {variable}", "replace it by a sorted list")
 
     def has_summary(self, value: Any, summary: ValueSummary) -> bool:
         return are_equal_summaries(summary, summarize_value(value, self.directories, self.package_names))
@@ -190,7 +215,7 @@ class ImportCheck:
         return compute_structure_digest(value, self.directories, self.package_names) == expected.structure_digest
 
     def build_refusal(
-        self, subject: str, step: str = "if it depends on the order of a set, sort that set"
+        self, subject: str, step: str = "compute it in a function, or from values that are equal on all machines"
     ) -> AnalysisRefusedError:
         steps = [
             f"the worker lacks the package {name}: name it in requirements= or modules="

@@ -110,6 +110,7 @@ class AssignCode(Struct, frozen=True):
     code_directory: str
     scratch_directory: str
     user: str
+    hash_secret: bytes  # That of the client.
 
 
 class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
@@ -213,4 +214,5 @@ class SharedStatus(ctypes.Structure):
         ("chunk_limit", ctypes.c_int64),  # Written by the daemon: the run ends after this many chunks.
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
+        ("needs_hash_secret", ctypes.c_int64),  # Written by the executor: its results are void without the client's.
     )

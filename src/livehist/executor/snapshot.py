@@ -163,6 +163,10 @@ class Snapshot:
                     record.saved = record.read_contents()
                 else:
                     record.write_contents(record.saved)
+                if isinstance(record, records.SetRecord) and not record.has_original_table():
+                    record.saved = record.read_contents()
+                    if self.origins.get(record) is not Origin.PACKAGE:
+                        self.problem = "the order of a modified set cannot be restored"
             except Exception as error:
                 self.problem = str(error)
 

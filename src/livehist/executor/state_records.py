@@ -243,14 +243,19 @@ class CollectionRecord(Record):
 
 
 class SetRecord(CollectionRecord):
-    """Refilling a set can change its iteration order, so it is also refilled before the first chunk."""
+    """The order of a set depends on the size and the history of its table, which refilling it may not reproduce."""
 
     def __init__(self, owner: set[Any]) -> None:
         super().__init__(owner)
-        self.write_contents(self.saved)
+        self._copy, self._byte_count = set.copy(owner), set.__sizeof__(owner)
 
-    def has_changed(self) -> bool:
-        return set.__len__(self.owner) != len(self.saved) or not set.issuperset(self.owner, self.saved)
+    def write_contents(self, contents: list[Any]) -> None:
+        super().write_contents(contents)
+        if contents is self.saved and not self.has_original_table() and self._copy == self.owner:
+            set.__init__(self.owner, self._copy)  # A literal is built in this way.
+
+    def has_original_table(self) -> bool:
+        return set.__sizeof__(self.owner) == self._byte_count and not self.has_changed()
 
 
 class BufferRecord(Record):

@@ -109,8 +109,6 @@ class ValueMerger:
     ) -> None:
         self._directories, self._package_names = directories, package_names
         self._keeps_paths = keeps_paths
-        self.has_moved_items = False
-        self.reordered_lengths: set[int] = set()  # Of the sequences whose items may only have changed their order.
         self._known_instances = {id(value): value for value in known_values if self._is_instance(value)}
         self._instance_by_digest: dict[bytes, Any] | None = None
         self._results: dict[int, tuple[Any, Any]] = {}  # The client's object and its result, by ID of the first.
@@ -164,15 +162,13 @@ class ValueMerger:
     def _merge_parts(self, own: Any, client: Any) -> Any:
         has_own = own is not _MISSING
         if type(client) in (dict, defaultdict):
-            keys = self._merge_items(list(own) if has_own else [], list(client), are_keys=True)
+            keys = self._merge_items(list(own) if has_own else [], list(client))
             own_values = [own.get(key, _MISSING) if has_own else _MISSING for key in keys]
             values = list(map(self.merge_values, own_values, list(client.values())))
             client.clear()
             client.update(zip(keys, values, strict=True))
         elif type(client) is list:
             client[:] = self._merge_items(own if has_own else [], client)
-        elif type(client) is np.ndarray:
-            self.reordered_lengths.update(client.shape)
         elif type(client) in (tuple, frozenset, set) or (isinstance(client, tuple) and hasattr(client, "_make")):
             return getattr(client, "_make", type(client))(self._merge_items(list(own) if has_own else [], list(client)))
         elif isinstance(client, argparse.Namespace | SimpleNamespace) or self._is_instance(client):
@@ -191,16 +187,13 @@ class ValueMerger:
         items = record.saved.items()
         record.write_contents({name: self.merge_values(own_slots.get(name, _MISSING), item) for name, item in items})
 
-    def _merge_items(self, own: list[Any], client: list[Any], are_keys: bool = False) -> list[Any]:
-        """Pair equal items wherever they are, and the others in their order. Keys are not used by position."""
+    def _merge_items(self, own: list[Any], client: list[Any]) -> list[Any]:
+        """Pair equal items wherever they are, and the others in their order."""
         indexes_by_digest = defaultdict[bytes, deque[int]](deque)
         for index, item in enumerate(own):
             indexes_by_digest[self._compute_digest(item)].append(index)
         candidates = (indexes_by_digest[self._compute_digest(item)] for item in client)
         matches = [queue.popleft() if queue else None for queue in candidates]
-        if (indexes := [index for index in matches if index is not None]) != sorted(indexes) and not are_keys:
-            self.reordered_lengths.add(len(client))
-            self.has_moved_items = True
         others = (own[index] for index in sorted(set(range(len(own))).difference(matches)))
         counterparts = [next(others, _MISSING) if index is None else own[index] for index in matches]
         return list(map(self.merge_values, counterparts, client))

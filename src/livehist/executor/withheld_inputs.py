@@ -144,7 +144,7 @@ class WithheldInputGuard:
         if (other_path := self.directory.find_ambiguous_path(path)) is None or _is_livehist_frame(_find_caller()):
             return
         if not self._tolerate_lookup():
-            self._refuse_analysis(
+            self.refuse_analysis(
                 f"it opens {other_path}, but another file was shipped under that name: a worker has one directory for "
                 "the working directory and all modules. Rename one of the files, and ship both with files=."
             )
@@ -180,7 +180,7 @@ class WithheldInputGuard:
         elif (frame := _find_running_import()) is None or _is_user_frame(frame):  # Libraries look for their settings.
             is_module = relative_path.endswith(".py") and not relative_path.startswith(("/", "../"))
             option = f"modules={[get_module_name(relative_path)]}" if is_module else f"files={[relative_path]}"
-            self._refuse_analysis(
+            self.refuse_analysis(
                 f"it looks for {os.fsdecode(path)}, but {relative_path} was not shipped. Submit with {option}, and "
                 "use a path that is relative to the working directory or to a module, or the base name of a file "
                 "that is outside both."
@@ -217,12 +217,12 @@ class WithheldInputGuard:
     def _refuse_variable(self, name: str, caller: FrameType | None) -> None:
         self._missed_variables.add(name)
         if not (_is_user_frame(caller) and self._tolerate_lookup()):
-            self._refuse_analysis(
+            self.refuse_analysis(
                 f"the environment variable {name} is set on the client, but the query does not declare it. Pass "
                 f"environment={{{name!r}: os.environ[{name!r}]}} (--env {name}) to send it, "
                 f"or environment={{{name!r}: None}} (--unset-env {name}) to leave it unset."
             )
 
-    def _refuse_analysis(self, message: str) -> NoReturn:
+    def refuse_analysis(self, message: str) -> NoReturn:
         self._error = AnalysisRefusedError(message)
         raise self._error from None

@@ -2,9 +2,9 @@
 
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
-from typing import Any
+from typing import Annotated, Any
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
@@ -34,12 +34,14 @@ class Code(Struct, frozen=True):
     """A version of an analysis. Every digest is the hexadecimal SHA-256 of an artifact.
 
     `function_digest` names the pickled callable; `files` has (relative path, digest) of modules and data files.
+    `hash_secret` is the client's, with which executors run if the analysis's values depend on it.
     """
 
     function_digest: str
     files: tuple[tuple[str, str], ...] = ()
     environment_digest: str | None = None
     requirements: Lock = ()
+    hash_secret: Annotated[bytes, Meta(max_length=24)] = b""
 
     @property
     def digests(self) -> list[str]:

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-ANALYSIS_FORMAT_VERSION = 3
+ANALYSIS_FORMAT_VERSION = 4
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
-# Both lack the fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3)
+# Earlier versions lack fields that have defaults.
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 
 
@@ -40,6 +40,7 @@ class ExpectedImport(Struct, frozen=True):
 
     The digests ignore `directories`. The import gives `defaulted_names`, which are environment variables, other values
     than the client has. `package_versions` has the client's version of each package in use, or None if it lacks that.
+    `iterated_set` names a variable with a set whose order depends on the hash secret, and which the code may iterate.
     """
 
     module_names: list[str] = []
@@ -48,6 +49,7 @@ class ExpectedImport(Struct, frozen=True):
     pickled_values: bytes = b""
     defaulted_names: list[bytes] = []
     package_versions: dict[str, str | None] = {}
+    iterated_set: str | None = None
 
 
 class AnalysisHeader(Struct, frozen=True):

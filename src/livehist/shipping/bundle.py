@@ -39,6 +39,7 @@ from livehist.shipping.query_environment import (
     read_time_zone,
 )
 from livehist.shipping.reference_import import list_client_directories
+from livehist.system.hash_secret import get_hash_secret
 
 PathArgument = str | os.PathLike[str]
 
@@ -119,7 +120,7 @@ def build_bundle(
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
     artifacts |= {digest: contents[relative_path] for relative_path, digest in digests.items()}
-    return Code(function_digest, tuple(digests.items()), environment_digest), artifacts
+    return Code(function_digest, tuple(digests.items()), environment_digest, hash_secret=get_hash_secret()), artifacts
 
 
 def _pickle_analysis(

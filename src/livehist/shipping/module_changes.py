@@ -11,6 +11,8 @@ import sys
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder
 from livehist.shipping.artifact import ExpectedImport
@@ -19,6 +21,7 @@ from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import Candidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
+from livehist.shipping.iterated_sets import find_iterated_set
 from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
@@ -233,8 +236,10 @@ def find_module_changes(
         and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
     ]
     expected_import, absolute_paths = build_expected_import(comparison, candidates, list_client_directories(files))
+    used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
+    iterated_set = find_iterated_set(candidates, [*pickler.functions, *used_values.values()])
     return changes._replace(
-        used_values={variable: value for variable, value in values.items() if variable.global_name in used_names},
-        expected_import=expected_import,
+        used_values=used_values,
+        expected_import=replace(expected_import, iterated_set=iterated_set),
         absolute_paths=absolute_paths,
     )

@@ -6,7 +6,7 @@ import hashlib
 import os
 import tempfile
 from collections import OrderedDict
-from collections.abc import Container, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
@@ -41,6 +41,7 @@ class CodeStore:
 
     async def get_directory(self, key: CodeKey) -> CodeDirectory:
         """Raises `InvalidRequestError` if the code is malformed, and any error of the artifact source or the disk."""
+        key = _omit_hash_secret(key)
         if (task := self._tasks.get(key)) and _has_result(task):  # The disk may have failed or been emptied.
             is_intact = await asyncio.to_thread(os.path.isfile, task.result().path / protocol.ANALYSIS_FILE)
             if not is_intact and self._tasks.get(key) is task:
@@ -60,11 +61,11 @@ class CodeStore:
             else self._directory
         )
 
-    async def evict_directories(self, keys_in_use: Container[CodeKey]) -> None:
+    async def evict_directories(self, keys_in_use: Iterable[CodeKey]) -> None:
         """Delete the least recently used directories that exceed the limits."""
         stored = {key: task.result() for key, task in self._tasks.items() if _has_result(task)}
         byte_count = sum(directory.byte_count for directory in stored.values())
-        evicted_paths = []
+        evicted_paths, keys_in_use = [], set(map(_omit_hash_secret, keys_in_use))
         for key, directory in stored.items():
             if key not in keys_in_use and (len(self._tasks) > MAX_DIRECTORY_COUNT or byte_count > MAX_STORED_BYTES):
                 del self._tasks[key]
@@ -135,6 +136,11 @@ class CodeStore:
                 raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
             raise
         return CodeDirectory(directory, frozenset(header.libraries), byte_count)
+
+
+def _omit_hash_secret(key: CodeKey) -> CodeKey:
+    """The processes of a client share one directory, and so their compiled functions."""
+    return key[0], replace(key[1], hash_secret=b"")
 
 
 def _has_result(task: asyncio.Task[CodeDirectory]) -> bool:

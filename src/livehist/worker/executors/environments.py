@@ -1,4 +1,4 @@
-"""The templates of queries with requirements. See journal/environments.md."""
+"""The templates of queries with requirements, or with their client's hash secret. See journal/environments.md."""
 
 import asyncio
 from collections import defaultdict
@@ -17,6 +17,14 @@ MAX_STARTS_PER_USER = 2
 FAILURE_SECONDS = 60.0
 
 
+class EnvironmentKey(NamedTuple):
+    """Without `lock`, the templates have the node's packages, and without `hash_secret` its hash seed."""
+
+    user: str
+    lock: Lock
+    hash_secret: bytes
+
+
 class _Started(NamedTuple):
     templates: Templates
     resources: AsyncExitStack
@@ -28,30 +36,30 @@ class EnvironmentTemplates:
     def __init__(self, settings: TemplateSettings, store: EnvironmentStore) -> None:
         self._settings = settings
         self._store = store
-        self._starts: dict[tuple[str, Lock], asyncio.Task[_Started]] = {}  # Least recently used first.
+        self._starts: dict[EnvironmentKey, asyncio.Task[_Started]] = {}  # Least recently used first.
         self._evictions: set[asyncio.Task[None]] = set()
         self._permits_by_user: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_STARTS_PER_USER)
         )
 
-    async def get_templates(self, user: str, lock: Lock, writable_directory: Path) -> Templates:
+    async def get_templates(self, key: EnvironmentKey, writable_directory: Path) -> Templates:
         """Build and start the environment if necessary. A failure is raised again until `forget_failure`."""
         call_later = asyncio.get_running_loop().call_later
         while True:
-            if (start := self._starts.pop((user, lock), None)) is None:
-                start = asyncio.create_task(self._start_environment(user, lock, writable_directory))
-                start.add_done_callback(lambda _: call_later(FAILURE_SECONDS, self.forget_failure, user, lock))
-            self._starts[user, lock] = start
+            if (start := self._starts.pop(key, None)) is None:
+                start = asyncio.create_task(self._start_environment(key, writable_directory))
+                start.add_done_callback(lambda _: call_later(FAILURE_SECONDS, self.forget_failure, key))
+            self._starts[key] = start
             started = await asyncio.shield(start)
-            if self._starts.get((user, lock)) is start:  # Otherwise it was evicted before this task resumed.
+            if self._starts.get(key) is start:  # Otherwise it was evicted before this task resumed.
                 return started.templates
 
     def count_bytes(self) -> int:
         return sum(started.templates.byte_count for started in self._list_started().values())
 
-    def forget_failure(self, user: str, lock: Lock) -> None:
-        if (start := self._starts.get((user, lock))) and start.done() and (user, lock) not in self._list_started():
-            del self._starts[user, lock]
+    def forget_failure(self, key: EnvironmentKey) -> None:
+        if (start := self._starts.get(key)) and start.done() and key not in self._list_started():
+            del self._starts[key]
 
     def evict_templates(self) -> bool:
         """Stop the least recently used environment that is not in use, or return False if there is none."""
@@ -70,17 +78,21 @@ class EnvironmentTemplates:
         for started in self._list_started().values():
             await started.resources.aclose()
 
-    def _list_started(self) -> dict[tuple[str, Lock], _Started]:
+    def _list_started(self) -> dict[EnvironmentKey, _Started]:
         finished = {key: start for key, start in self._starts.items() if start.done() and not start.cancelled()}
         return {key: start.result() for key, start in finished.items() if not start.exception()}
 
-    async def _start_environment(self, user: str, lock: Lock, writable_directory: Path) -> _Started:
-        async with self._permits_by_user[user], AsyncExitStack() as resources:
-            prefix = await resources.enter_async_context(self._store.open_environment(lock))
+    async def _start_environment(self, key: EnvironmentKey, writable_directory: Path) -> _Started:
+        async with self._permits_by_user[key.user], AsyncExitStack() as resources:
+            environment = None
+            if key.lock:
+                prefix = await resources.enter_async_context(self._store.open_environment(key.lock))
+                cache_directory = str(writable_directory / f"cache{key.hash_secret.hex()}")
+                environment = UserEnvironment(key.user, prefix, writable_directory, cache_directory)
+                resources.callback(remove_directory, cache_directory)
             while not await self._is_within_limits() and self.evict_templates():
                 await asyncio.wait(self._evictions)
-            templates = Templates(self._settings, environment := UserEnvironment(user, prefix, writable_directory))
-            resources.callback(remove_directory, environment.cache_directory)
+            templates = Templates(self._settings, environment, key.hash_secret)
             resources.push_async_callback(templates.close)
             await templates.get_template()
             return _Started(templates, resources.pop_all())

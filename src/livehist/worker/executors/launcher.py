@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Container, Coroutine
+from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -15,7 +15,7 @@ from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, Tem
 from livehist.system.directory_removal import remove_directory
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
-from livehist.worker.executors.environments import EnvironmentTemplates
+from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.templates import TemplateProcess, Templates
 
@@ -27,6 +27,7 @@ MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
 RETRY_DELAY_SECONDS = 0.5
 MAX_LIBRARY_SET_COUNT = 1024
+MAX_HASH_DEPENDENT_CODE_COUNT = 1024
 
 
 class ExecutorLauncher:
@@ -51,6 +52,7 @@ class ExecutorLauncher:
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
+        self._hash_secret_by_code: LRUCache[CodeKey, bytes] = LRUCache(MAX_HASH_DEPENDENT_CODE_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -77,20 +79,26 @@ class ExecutorLauncher:
 
     async def prepare_template(self, key: CodeKey) -> None:
         """Start what `start_executor` forks from. Only this call repeats a failed build."""
-        self.environments.forget_failure(key[0], key[1].requirements)
-        await self._get_template(key, self._get_libraries(key[0], await self._code_store.get_directory(key)))
+        self.environments.forget_failure(environment := self._get_environment_key(key))
+        libraries = self._get_libraries(key[0], await self._code_store.get_directory(key))
+        await self._get_template(key, environment, libraries)
 
-    async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Container[CodeKey]]) -> ExecutorProcess:
+    def use_hash_secret(self, key: CodeKey) -> None:
+        """Fork the further executors of this code from a template that has its client's hash secret."""
+        self._hash_secret_by_code[key] = key[1].hash_secret
+
+    async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Iterable[CodeKey]]) -> ExecutorProcess:
         user, code = key
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories(list_keys_in_use())
-        template = await self._get_template(key, libraries := self._get_libraries(user, directory))
-        spare = None if libraries or code.requirements else self._take_spare()
+        environment, libraries = self._get_environment_key(key), self._get_libraries(user, directory)
+        template = await self._get_template(key, environment, libraries)
+        spare = None if libraries or environment.lock or environment.hash_secret else self._take_spare()
         executor = spare or await self._fork_executor(template, is_spare=False)
-        executor.libraries = libraries
+        executor.libraries, executor.has_client_template = libraries, environment.hash_secret == code.hash_secret
         self._assigned = [*self._assigned, executor]
         try:
-            await executor.assign_code(directory.path, user)
+            await executor.assign_code(directory.path, user, code.hash_secret)
         except ConnectionError as error:  # No user code has run, so the node is at fault.
             self.discard_executor(executor)
             reason = executor.output.take_text().strip().rpartition("\n")[2]
@@ -120,13 +128,16 @@ class ExecutorLauncher:
         declared = MODULES_BY_LIBRARY.keys() & directory.libraries
         return self._libraries_by_imports.setdefault((user, hash(directory.libraries)), declared)
 
-    async def _get_template(self, key: CodeKey, libraries: set[str]) -> TemplateProcess:
-        (user, code), templates = key, self.templates
+    def _get_environment_key(self, key: CodeKey) -> EnvironmentKey:
+        return EnvironmentKey(key[0], key[1].requirements, self._hash_secret_by_code.get(key, b""))
+
+    async def _get_template(self, key: CodeKey, environment: EnvironmentKey, libraries: set[str]) -> TemplateProcess:
+        user, templates = key[0], self.templates
         if templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
-        if code.requirements:
+        if environment.lock or environment.hash_secret:
             directory = self._code_store.locate_parent_directory(key)
-            templates = await self.environments.get_templates(user, code.requirements, directory)
+            templates = await self.environments.get_templates(environment, directory)
         return await templates.get_template(frozenset(libraries))
 
     def _take_spare(self) -> ExecutorProcess | None:

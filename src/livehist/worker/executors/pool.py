@@ -246,7 +246,7 @@ class ExecutorPool:
     async def _run_ranges(
         self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
     ) -> RunResult:
-        """Run `ranges` in one executor, and again in another after each eviction."""
+        """Run `ranges` in one executor, and again in another after each eviction or change of template."""
         while True:
             run.set_ranges(ranges)
             if not run.ranges:  # A truncation has released the chunk that was to be split.
@@ -268,6 +268,10 @@ class ExecutorPool:
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
+            if executor.status.needs_hash_secret and not executor.has_client_template:
+                self._launcher.use_hash_secret((run.user, run.job.code))
+                self._idle.discard_executors(lambda item, job_id: job_id == run.job.id and not item.has_client_template)
+                continue
             self._reads.predictor.record_names(run.job, result.column_names)
             self._friend_reader.record_failures(spec, result.failures)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None

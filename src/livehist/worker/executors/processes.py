@@ -48,6 +48,7 @@ class ExecutorProcess:
         self.last_used_at = time.monotonic()
         self.run_count = 0
         self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
+        self.has_client_template = False  # Its template was started with the client's hash secret.
         self.is_killed = self.is_stopped = False
         self.was_stopped = False  # During the current run.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
@@ -80,10 +81,12 @@ class ExecutorProcess:
                 os.close(descriptor)
         self.template_bytes, self.memory_bytes = self.measure_memory(), 0
 
-    async def assign_code(self, code_directory: Path, user: str) -> None:
+    async def assign_code(self, code_directory: Path, user: str, hash_secret: bytes) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
         self.numba_directory = code_directory / protocol.NUMBA_DIRECTORY
-        await self.channel.send(protocol.AssignCode(str(code_directory), str(self.scratch_directory), user))
+        await self.channel.send(
+            protocol.AssignCode(str(code_directory), str(self.scratch_directory), user, hash_secret)
+        )
         self._shared_memory_descriptor = await self.channel.receive_descriptor()
 
     def prepare_run(self, chunk_count: int) -> None:

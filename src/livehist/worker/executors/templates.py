@@ -22,6 +22,7 @@ from livehist.executor.environment import SCRATCH_VARIABLES, build_template_envi
 from livehist.executor.protocol import COFFEA_LIBRARIES
 from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command
+from livehist.system.hash_secret import build_interpreter_arguments
 from livehist.system.memory import measure_process_memory
 from livehist.worker.executors.output_capture import OutputCapture
 
@@ -39,10 +40,7 @@ class UserEnvironment(NamedTuple):
     user: str
     prefix: Path
     writable_directory: Path
-
-    @property
-    def cache_directory(self) -> str:
-        return str(self.writable_directory / "cache")
+    cache_directory: str  # Inside `writable_directory`.
 
 
 class TemplateProcess:
@@ -80,14 +78,18 @@ class Templates:
     """The base template, and a fork of it for each set of slowly importing libraries that analyses have used.
 
     Those imports then neither repeat for each query, nor delay or affect the queries that do not need them.
-    With `environment`, the base template runs in that environment, confined like an executor.
+    With `environment`, the base template runs in that environment, confined like an executor. With `hash_secret`,
+    it hashes strings like the client that has this secret.
     """
 
-    def __init__(self, settings: protocol.TemplateSettings, environment: UserEnvironment | None = None) -> None:
+    def __init__(
+        self, settings: protocol.TemplateSettings, environment: UserEnvironment | None = None, hash_secret: bytes = b""
+    ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known once a template has started.
         self._settings = settings
         self.byte_count = 0  # Of the base template.
         self._environment = environment
+        self._interpreter_arguments = build_interpreter_arguments(hash_secret) if hash_secret else []
         self._base: tuple[subprocess.Popen[bytes], TemplateProcess] | None = None
         self._template_by_libraries: dict[frozenset[str], TemplateProcess] = {}  # Least recently used first.
         self._locks: defaultdict[frozenset[str], asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -189,7 +191,7 @@ class Templates:
         variables: dict[str, str],
         error_descriptor: int | None = None,
     ) -> TemplateProcess:
-        template = TemplateProcess()
+        template, interpreter = TemplateProcess(), [*interpreter, *self._interpreter_arguments]
         tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
         with template.channel.peer_socket as peer:
             process = subprocess.Popen(

@@ -1,0 +1,94 @@
+"""An analysis whose modules depend on the order of sets, or on `hash`, runs with the hash secret of its client."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from livehist.errors import QueryFailedError
+from livehist.shipping.bundle import build_bundle
+from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+requires_random_secret = pytest.mark.skipif(not any(get_hash_secret()), reason="executors have this process's secret")
+HEADER = "import enum, functools, hist, numpy\nLETTERS = 'abcdefghijklmnopqrstuvwxyz'\n"
+
+
+def test_interpreter_starts_with_the_given_secret():
+    source = "import json; from livehist.system.hash_secret import *; print(hash('keys'), get_hash_secret().hex())"
+    command = [sys.executable, *build_interpreter_arguments(get_hash_secret()), "-c", source]
+    output = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, text=True, timeout=60)
+    assert output.split() == [str(hash("keys")), get_hash_secret().hex()]
+
+
+@pytest.mark.parametrize(
+    ("statements", "expression"),
+    [
+        ("CODES = list(map(ord, set(LETTERS)))", "dict(zip(set(LETTERS), CODES))"),
+        ("CODES = {hash(name): name for name in LETTERS}", "CODES.get(hash('a'))"),
+        ("NAMES = set(LETTERS)", "list(NAMES)"),
+        ("class Options: names = frozenset(LETTERS)", "'a' in Options.names, list(Options.names)"),
+        ("NAMES = set(LETTERS)\nAXIS = hist.axis.StrCategory(list(NAMES))", "list(AXIS), list(NAMES)"),
+        ("TABLE = numpy.outer([ord(name) for name in set(LETTERS)], numpy.ones(9000))", "TABLE[:, 0].tolist()"),
+        ("Channel = enum.IntEnum('Channel', list(set(LETTERS)))", "[item.name for item in Channel]"),
+        (
+            "class Cut: pass\nCUTS = [type(name, (Cut,), {}) for name in set(LETTERS)]",
+            "[item.__name__ for item in Cut.__subclasses__()]",
+        ),
+        ("get_names = functools.cache(lambda: list(set(LETTERS)))", "get_names(), list(set(LETTERS))"),
+        ("RUNS = {316000, 317080, 319456, 320008, 321000}", "list(RUNS)"),
+    ],
+)
+def test_outputs_equal_those_of_the_client(project, statements, expression):
+    analysis = project.load_module(f"{HEADER}{statements}\ndef process(events): return [repr(({expression}))]")
+    expected = analysis(None)
+    assert project.compute_outputs(analysis) == expected * 3
+
+
+def test_analysis_cannot_catch_the_change_of_secret(project):
+    analysis = project.load_module("""
+        import functools
+        get_names = functools.cache(lambda: list(set("abcdefghijklmnopqrstuvwxyz")))
+        def process(events):
+            try: return ["".join(get_names())]
+            except BaseException: return [""]
+    """)
+    expected = analysis(None)
+    assert project.compute_outputs(analysis) == expected * 3
+
+
+@pytest.mark.parametrize(
+    "runs", ["{316000, 317080, 319456, 320008, 321000}", "set(range(0, 4000, 40)) - {80}", "SPARSE"]
+)
+def test_set_that_chunks_modify_starts_each_with_its_imported_order(project, runs):
+    analysis = project.load_module(f"""
+        SPARSE = set(range(0, 4000, 40))
+        for run in range(200, 3800, 40): SPARSE.remove(run)
+        RUNS = {runs}
+        ORDER = list(RUNS)
+        def process(events):
+            is_equal = list(RUNS) == ORDER
+            RUNS.update(range(1000))
+            return [is_equal]
+    """)
+    assert project.compute_outputs(analysis) == [True] * 3
+
+
+def test_set_that_is_only_tested_for_members_leaves_the_seed_zero(project):
+    analysis = project.load_module("NAMES = set('abc')\ndef process(events): return {('a' in NAMES) * hash('a')}")
+    command = [sys.executable, "-c", "print(hash('a'))"]
+    expected = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, timeout=60)
+    assert project.compute_outputs(analysis) == {int(expected)}
+
+
+@requires_random_secret
+def test_worker_that_cannot_set_the_secret_refuses(project, monkeypatch):
+    analysis = project.load_module(f"{HEADER}NAMES = list(set(LETTERS))\ndef process(events): return NAMES")
+    code, artifacts = build_bundle(analysis)
+    bundle = replace(code, hash_secret=b"\1" * HASH_SECRET_BYTES), artifacts
+    monkeypatch.setattr("livehist.local.run.build_bundle", lambda *_: bundle)
+    monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: [])
+    with pytest.raises(QueryFailedError, match=r"analysis\.NAMES may depend.*PYTHONHASHSEED=0"):
+        project.compute_outputs(analysis)
