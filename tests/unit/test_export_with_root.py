@@ -168,12 +168,8 @@ def test_mean_storage_with_weights_has_unknown_errors(tmp_path, hadd_path):
     [
         [("signal", "muons")],
         [("signal", "other")],
-        pytest.param(
-            [("signal", "other"), ("data", "other")],
-            marks=pytest.mark.xfail(
-                strict=True, raises=subprocess.CalledProcessError, reason="hadd takes them for one RNTuple"
-            ),
-        ),
+        [("signal", "other"), ("data", "other")],
+        [("signal", "data"), ("data", "other")],
     ],
 )
 def test_nested_rntuples_do_not_affect_other_tables_in_hadd(tmp_path, hadd_path, paths):
@@ -185,10 +181,21 @@ def test_nested_rntuples_do_not_affect_other_tables_in_hadd(tmp_path, hadd_path,
         assert copy.arrays()["values"].tolist() == [[{"Muon%2EPT": 1.5}]] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hadd adds the bins of a third axis by position")
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+def test_tables_of_one_name_are_readable_in_each_export_and_survive_repeated_hadd(tmp_path, hadd_path):
+    outputs = {dataset: {"pt": Column(ak.Array([1.5, None]))} for dataset in ("dy", "top")}
+    merge_exports(tmp_path, hadd_path, [outputs, outputs])
+    assert uproot.open(tmp_path / "0.root")["top/pt"].arrays()["values"].tolist() == [1.5, None]
+    subprocess.run([hadd_path, "total.root", "sum.root", "0.root"], cwd=tmp_path, check=True, timeout=100)
+    with uproot.open(tmp_path / "total.root") as file:
+        assert file["livehist%2Fmergeable%2Ftop%2Fpt"].arrays()["values"].tolist() == [1.5, None] * 3
+        assert "livehist%2Fmergeable" in file["top/pt"].arrays()["note"][0]
+
+
 def test_hadd_adds_a_fixed_third_axis_by_label(tmp_path, hadd_path):
     outputs_of_files = [
         {"x": hist.Hist.new.Reg(1, 0, 1).Reg(1, 0, 1).StrCat(labels).Double().fill(0.5, 0.5, "a")}
-        for labels in (["a", "b"], ["b", "a"])
+        for labels in (["a", "b"], ["c", "a"])
     ]
-    assert list_filled_bins(merge_exports(tmp_path, hadd_path, outputs_of_files)["x"]) == {(1, 1, "a"): 2}
+    merged = merge_exports(tmp_path, hadd_path, outputs_of_files)
+    assert [merged[f"x/{label}"].values().item() for label in "abc"] == [2, 0, 0]

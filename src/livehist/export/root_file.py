@@ -27,7 +27,7 @@ from livehist.export.contents import (
     summarize_view,
 )
 from livehist.export.root_statistics import compute_statistics, list_coordinates
-from livehist.export.root_tables import write_table
+from livehist.export.root_tables import TableWriter
 from livehist.model.view import EventRange, MissingRange, View
 from livehist.outputs.conversion.histograms import get_edges
 
@@ -44,7 +44,9 @@ def _has_labels(axis: Any) -> bool:
 
 def _needs_third_labels(axes: Sequence[Any]) -> bool:
     """Return whether hadd would have to match the labels of a third axis, which it mistakes for those of the second."""
-    return len(axes) == 3 and _has_labels(axes[2]) and (axes[2].traits.growth or any(map(_has_labels, axes[:2])))
+    if len(axes) != 3 or not _has_labels(axes[2]):
+        return False
+    return not isinstance(axes[2], bh.axis.Boolean) or any(map(_has_labels, axes[:2]))
 
 
 def _rank_split_axis(axis: Any) -> tuple[bool, int]:
@@ -159,20 +161,20 @@ def write_root_file(view: View, path: Path) -> None:
             "to keep sums of squared weights, fill a histogram with the Weight or WeightedMean storage",
             stacklevel=4,
         )
-    copy_names: list[str] = []
     with path.open("w+b") as stream, uproot.recreate(stream) as file:
+        table_writer = TableWriter(file, outputs)
         for name, value in outputs.items():
             if is_histogram(value):
                 _write_histogram(file, name, value, title_suffix)
             elif isinstance(value, ak.Array) or (isinstance(value, np.ndarray) and value.dtype.kind in "biufV"):
-                copy_names += write_table(file, name, value, outputs)
+                table_writer.write_table(name, value)
             else:
                 file[name] = format_json(value)
         counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
         file[f"{METADATA_DIRECTORY}/summary"] = format_json(summarize_view(view) | counts)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)
         _write_ranges(file, "missing", MissingRange._fields, view.missing)
-    if copy_names:
+    if copy_names := table_writer.copy_names:
         warnings.warn(
             f"hadd cannot merge an RNTuple in a subdirectory; after hadd, read the copies {', '.join(copy_names):.300}",
             stacklevel=4,

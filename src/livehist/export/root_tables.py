@@ -3,7 +3,7 @@
 import json
 import re
 import struct
-from collections.abc import Container, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import awkward as ak
@@ -11,6 +11,7 @@ import xxhash
 
 from livehist.export.contents import METADATA_DIRECTORY
 
+_COPY_DIRECTORY = f"{METADATA_DIRECTORY}/mergeable"
 _RESERVED_CHARACTER = re.compile(r"[/. ]")
 _CHECKSUM = struct.Struct("<Q")
 _ELEMENT_COUNT = struct.Struct("<i")
@@ -89,28 +90,43 @@ def _encode_field_names(records: ak.Array) -> ak.Array:
     return ak.from_buffers(json.loads(form.to_json(), object_hook=encode_node), length, buffers)
 
 
-def write_table(file: Any, name: str, values: Any, output_names: Container[str]) -> list[str]:
-    """Write one entry per item of `values` to `file`, a writable uproot directory. Return the name of any copy."""
-    records = ak.transform(_replace_unwritable_type, ak.Array(values))
-    if not isinstance(records.type.content, ak.types.RecordType):
-        records = ak.Array({"values": records})
-    columns = dict(zip(records.fields, ak.unzip(records), strict=True))
-    # hadd looks for an RNTuple only in the top directory of each input, and refuses dots and spaces in its names.
-    if _RESERVED_CHARACTER.search(name + "".join(columns)) and all(
-        _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter's name.
-        for field, column in columns.items()
-    ):
-        tree = file.mktree(name, {field: column.type.content for field, column in columns.items()})
-        if len(records):
-            tree.extend(columns)
-        return []
-    if "/" not in name:
-        write_rntuple(file, name, [records])
-        return []
-    copy_name = _encode_name(f"{METADATA_DIRECTORY}/mergeable/{name}")
-    write_rntuple(file, copy_name, [_encode_field_names(records)])
-    if name.rpartition("/")[2] in output_names:  # hadd would merge the top directory's table of that name twice.
-        file[name] = json.dumps({"table": copy_name})
-    else:
-        write_rntuple(file, name, [records])
-    return [copy_name]
+class TableWriter:
+    """Writes the tables among `output_names` to `file`, a writable uproot directory."""
+
+    def __init__(self, file: Any, output_names: Iterable[str]) -> None:
+        self._file = file
+        self._top_names = {name.partition("/")[0] for name in output_names}
+        self._placeholder_names: set[str] = set()
+        self.copy_names: list[str] = []
+
+    def write_table(self, name: str, values: Any) -> None:
+        """Write one entry per item of `values`."""
+        records = ak.transform(_replace_unwritable_type, ak.Array(values))
+        if not isinstance(records.type.content, ak.types.RecordType):
+            records = ak.Array({"values": records})
+        columns = dict(zip(records.fields, ak.unzip(records), strict=True))
+        # hadd looks for an RNTuple only in the top directory of each input, and refuses dots and spaces in its names.
+        if _RESERVED_CHARACTER.search(name + "".join(columns)) and all(
+            _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter.
+            for field, column in columns.items()
+        ):
+            tree = self._file.mktree(name, {field: column.type.content for field, column in columns.items()})
+            if len(records):
+                tree.extend(columns)
+        elif "/" in name:
+            self._write_nested_rntuple(name, records)
+        else:
+            write_rntuple(self._file, name, [records])
+
+    def _write_nested_rntuple(self, name: str, records: ak.Array) -> None:
+        """In place of a nested RNTuple, hadd merges the top directory's object of that name, which must have rows."""
+        self.copy_names.append(copy_name := _encode_name(f"{_COPY_DIRECTORY}/{name}"))
+        write_rntuple(self._file, copy_name, [_encode_field_names(records)])
+        if (base_name := name.rpartition("/")[2]) in self._top_names:
+            self._file[name] = json.dumps({"table": copy_name})
+            return
+        write_rntuple(self._file, name, [records])
+        if base_name not in self._placeholder_names:
+            self._placeholder_names.add(base_name)
+            note = f"after hadd, read the copies whose names begin with {_encode_name(_COPY_DIRECTORY)}"
+            write_rntuple(self._file, base_name, [ak.Array({"note": [note]})])
