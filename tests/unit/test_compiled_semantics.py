@@ -113,6 +113,22 @@ def test_numba_helper_has_checked_subtractions_and_indexes(decorate):
         livehist.jit(lambda values: get_item(values, 2))(np.arange(3)[:2])
 
 
+@pytest.mark.filterwarnings("ignore:First-class function")
+def test_numba_helper_that_is_an_argument_is_checked_and_has_current_values():
+    offset = 0
+    get_item = numba.njit(lambda values, index: values[index] + offset)
+    call_helper = livehist.jit(lambda helper, values, index: helper(values, index))
+    call_first = livehist.jit(lambda helpers, values, index: helpers[0](values, index))
+    values = np.arange(3)[:2]
+    assert call_helper(get_item, values, 1) == 1
+    offset = 10
+    assert (call_helper(get_item, values, 1), call_first([get_item], values, 1)) == (11, 11)
+    with pytest.raises(IndexError):
+        call_helper(get_item, values, 2)
+    with pytest.raises(IndexError):
+        call_first([get_item], values, 2)
+
+
 def test_numba_helper_can_hash_and_call_python():
     @numba.njit
     def hash_number(number):

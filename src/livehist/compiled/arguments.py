@@ -11,6 +11,7 @@ import boost_histogram as bh
 import cachetools
 import numba
 import numpy as np
+from numba.extending import is_jitted
 
 from livehist.compiled.address_types import AddressDictType
 from livehist.compiled.array_types import ListType
@@ -21,6 +22,7 @@ from livehist.compiled.fill_buffer import list_fill_parameters, open_buffer
 from livehist.compiled.histogram_types import HistogramType
 from livehist.compiled.list_arguments import ListArgumentType
 from livehist.compiled.parameters import Parameter
+from livehist.compiled.program import copy_helper_argument
 from livehist.compiled.schema import Node, RecordNode, Schema
 from livehist.events.lazy_events import get_chunk_columns
 from livehist.outputs.fills.variations import has_stock_fill
@@ -171,6 +173,8 @@ def _convert_argument(value: Any, names: frozenset[str], label: str, known: dict
         return known[id(value)]
     if is_correction(value):
         return _CorrectionArgument(value, CorrectionType(value))
+    if is_jitted(value):
+        value = copy_helper_argument(value)
     if is_correction_set(value):
         value = {key: value[key] for key in sorted(names.intersection(value))}
     if isinstance(value, list) and all(isinstance(item, int | float | np.number) for item in value):

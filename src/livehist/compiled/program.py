@@ -4,10 +4,12 @@ import dis
 import enum
 import functools
 import sys
+import threading
 from collections.abc import Callable, Hashable, Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+import cachetools
 import numba
 import numpy as np
 import xxhash
@@ -230,3 +232,11 @@ def _copy_numba_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
                 dispatchers[value].compile(signature)
             dispatchers[value].disable_compile()
     return dispatchers[value]
+
+
+@cachetools.cached(
+    cachetools.LRUCache(256), key=lambda helper: (helper, Program(helper.py_func).key), lock=threading.Lock()
+)
+def copy_helper_argument(helper: Any) -> Any:
+    """Return the checked copy of a `numba.njit` argument. It is reused, since its identity is its numba type."""
+    return _copy_numba_helper({}, helper)
