@@ -18,10 +18,10 @@ from livehist.web.summaries import RateEstimator
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"is_data": name == "muons"}) for name in ("dy", "muons")]
 
 
-def fetch_slice(value, roles=None, dataset=None):
+def fetch_slice(value, roles=None, dataset=None, datasets=DATASETS):
     """Return the only plot of `value` and the message that a page receives for it."""
     outputs = Outputs.from_user(value, 0)
-    catalog = PlotCatalog(outputs.describe(), DATASETS)
+    catalog = PlotCatalog(outputs.describe(), datasets)
     (plot,) = catalog.plots_by_id.values()
     resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset))
     selected = flatten_outputs(outputs.select(resolved.selections).to_user())
@@ -227,6 +227,19 @@ def test_category_that_data_fill_for_another_data_set_is_not_added_to_the_data()
 
     _, message = fetch_slice({"muons": {"x": fill_processes(muons=10, dy=4)}, "dy": {"x": fill_processes(dy=6)}})
     assert [series["values"] for series in message["series"] if series["is_data"]] == [[10]]
+
+
+def test_empty_series_do_not_count_toward_the_limit():
+    datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
+
+    def fetch_processes(labels):
+        new = hist.Hist.new.StrCat(list("abcdefghij"), name="process").Reg(1, 0, 1)
+        outputs = {item.name: new.Weight().fill(labels, [0.5] * len(labels)) for item in datasets}
+        return fetch_slice(outputs, datasets=datasets)[1]
+
+    expected = {f"{item.name} / c": [1] for item in datasets}
+    assert {series["label"]: series["values"] for series in fetch_processes(["c"])["series"]} == expected
+    assert "250 series" in fetch_processes(list("abcdefghij"))["error"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a category is classified only by its name")

@@ -19,6 +19,7 @@ from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection
 MAX_SLICE_BIN_COUNT = 1_000_000
 MAX_SERIES_COUNT = 200
 MAX_TABLE_NUMBER_COUNT = 10_000
+_NO_ENTRIES_MESSAGE = "This slice has no entries yet."
 
 OutputsByPath = dict[tuple[str | int, ...], Any]
 
@@ -72,6 +73,8 @@ class Slice:
             key = "columns" if self._plot.kind == "number" else "series"
             for item, scaled in zip(message[key], build_contents(scaled_outputs)[key], strict=True):
                 item["scaled"] = scaled
+        if len(message.get("series", ())) > MAX_SERIES_COUNT:
+            message = _omit_empty_series(message, self._plot.is_additive)
         return {"request": self.request, **message}
 
     def _find_error(self) -> str | None:
@@ -91,7 +94,7 @@ class Slice:
             return "Select one data set: means cannot be added."
         series_count = 1 if "y" in sizes else len(self._members)
         if (index := self._index_by_role.get("series")) is not None:
-            series_count = sum(member.description["axes"][index]["size"] for member in self._members)
+            series_count = max(series_count, *(member.description["axes"][index]["size"] for member in self._members))
         series_error = _describe_excess("series", series_count, MAX_SERIES_COUNT)
         return series_error or _describe_excess("bins", self.count_bins(), MAX_SLICE_BIN_COUNT)
 
@@ -113,7 +116,7 @@ class Slice:
 
     def _build_chart(self, outputs: OutputsByPath) -> dict[str, Any]:
         if not self.selections:
-            return {"error": "This slice has no entries yet."}
+            return {"error": _NO_ENTRIES_MESSAGE}
         axes = {role: self._plot.axes[index] for role, index in self._index_by_role.items()}
         first = next(part for part in self._parts if part.selection is not None)
         for role, index in self._index_by_role.items():
@@ -144,6 +147,20 @@ def _build_series(part: MemberSelection, category: str, contents: Contents, inde
         "errors": None if contents.errors is None else _encode_values(contents.errors[index], is_absent),
         "flow": _encode_values(contents.flow[index]),
     }
+
+
+def _has_entries(series: dict[str, Any], is_additive: bool) -> bool:
+    numbers = (*series["values"], *(series["errors"] or ()), *series["flow"])
+    return any(numbers) if is_additive else any(value is not None for value in series["values"])
+
+
+def _omit_empty_series(message: dict[str, Any], is_additive: bool) -> dict[str, Any]:
+    """Each of many data sets usually fills only one category of a fixed axis."""
+    series = [item for item in message["series"] if _has_entries(item, is_additive)]
+    if not series:
+        return {"error": _NO_ENTRIES_MESSAGE}
+    error = _describe_excess("series", len(series), MAX_SERIES_COUNT)
+    return {"error": error} if error else message | {"series": series}
 
 
 def _encode_values(values: ArrayLike, is_absent: ArrayLike = False) -> list[float | str | None]:
