@@ -7,7 +7,7 @@
 | `TMatrixTSym` has only its triangle, and other members may be misread ([entry](reading-as-root-does.md)) | [Fixed](bug-symmetric_matrix_has_only_triangle.md). Entry sizes are now [checked](bug-unsplit_pointer_members_misread.md). |
 | `fBits` lacks `kMustCleanup` (same entry) | No bug: the file does not have that bit. ROOT sets it in memory. |
 | awkward's wrong values for slices with missing indexes ([entry](nanoevents-fast-paths.md)) | Fixed, for [masked arrays](bug-masked_events_indexed_by_argmax.md) and for nested selections with missing lists, which a comparison with a loop then found. Of 5,497 random selections, none now has a wrong value; 101 still raise. |
-| Partials of version 2 are scaled by name alone ([entry](misleading-plots.md)) | Not fixed: they never recorded which data set filled an output. Withholding every estimate of those views would remove many right ones. Their `outputs` are exact. |
+| Partials of version 2 are scaled by name alone ([entry](misleading-plots.md)) | [Fixed](bug-stored_partials_scaled_by_name_alone.md): at unequal coverage they have no estimate. |
 | Exported `fEntries` is a lower bound ([entry](root-export.md)) | Not fixed: a boost histogram does not count its fills. Contents and errors do not depend on it. |
 | After `hadd`, only the copies of summed arrays and extrema are merged (same entry) | Not fixed: `hadd` has no merge for the documented forms, and programs read them from single exports. |
 | Fast fills assume no fused multiply-add ([entry](fill-cost.md)) | No wrong value: another build of boost-histogram rounds the sum of squared weights differently, while livehist's bits stay the same. The manual now says so. |

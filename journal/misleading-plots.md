@@ -13,7 +13,8 @@ Two data sets that filled one category, named after the first, were both scaled 
 | Record only the paths that a chunk fills under another data set's name | Chosen. The set is normally empty, merges by union with the moments, and the search ends at the chunk's own key. |
 
 Such an output is still scaled if all factors agree within 0.2%, as under `sample`. The same tolerance decides whether an
-unscaled plot gets a ratio. Partials of version 2 have no record, so their views are scaled by name alone.
+unscaled plot gets a ratio. Partials of version 2 have no record, so their views have
+[no estimates at unequal coverage](bug-stored_partials_scaled_by_name_alone.md).
 
 ## Ratios, stacks and variations
 

@@ -6,9 +6,10 @@ import pytest
 
 from livehist.model.scaling import DatasetSample, OutputScaler
 from livehist.model.view import MIXED_PATHS_KEY
-from livehist.outputs.encoding.migration import migrate_version_2_moments
-from livehist.outputs.nodes.base import NoneNode
+from livehist.outputs.mixed_outputs import iter_mixed_paths
+from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
+from tests.unit.outputs.test_encoding import build_message
 from tests.unit.test_export import create_view
 
 
@@ -48,10 +49,15 @@ def test_only_outputs_that_a_transformation_keeps_are_scaled():
     assert (view.outputs["passed"], source.outputs["output"]["all"]) == (4, 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 did not record which data set filled a key")
-def test_stored_output_of_version_2_is_not_scaled_by_another_datasets_factor():
-    moments = Outputs(migrate_version_2_moments(NoneNode())).to_user()
-    samples = {"data": DatasetSample(factor=10), "fakes": DatasetSample(factor=2)}
-    filled_by_data = {"fakes": 1.0}
-    scaled = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ())).scale_output(filled_by_data, None)
-    assert scaled["fakes"] in (1, 10)
+@pytest.mark.parametrize(("data_factor", "expected", "unscaled_paths"), [(10, 1, [("fakes",)]), (2, 2, [])])
+def test_output_of_an_earlier_format_is_scaled_only_at_equal_coverage(data_factor, expected, unscaled_paths):
+    resumed = Partial(moments=Outputs.from_user({MIXED_PATHS_KEY: {("other",)}}, 1))
+    resumed.merge(Partial.decode(build_message(None, version=1)))
+    samples = {"data": DatasetSample(factor=data_factor), "fakes": DatasetSample(factor=2)}
+    scaler = OutputScaler(samples, resumed.moments.to_user()[MIXED_PATHS_KEY])
+    assert (scaler.scale_output({"fakes": 1.0}, None), scaler.unscaled_paths) == ({"fakes": expected}, unscaled_paths)
+
+
+def test_key_of_another_dataset_is_found_in_a_large_dict():
+    counts = dict.fromkeys(range(20_000), 1) | {"fakes": 1}
+    assert list(iter_mixed_paths(counts, "data", {"fakes"})) == [("fakes",)]

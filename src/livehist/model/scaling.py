@@ -83,11 +83,14 @@ class DatasetSample(NamedTuple):
 
 class OutputScaler:
     def __init__(self, samples: Mapping[str, DatasetSample], mixed_paths: Collection[Path] = ()) -> None:
-        """At `mixed_paths`, a data set has filled a key or category with the name of another."""
+        """At `mixed_paths`, a data set has filled a key or category with the name of another.
+
+        The empty path stands for all outputs.
+        """
         self.unscaled_paths: list[Path] = []
-        self._samples = samples
         factors = [sample.factor for sample in samples.values()]
-        self._mixed_paths = mixed_paths if max(factors) > (1 + FACTOR_TOLERANCE) * min(factors) else ()
+        mixed_paths = mixed_paths if max(factors) > (1 + FACTOR_TOLERANCE) * min(factors) else ()
+        self._mixed_paths, self._samples = ((), {}) if () in mixed_paths else (mixed_paths, samples)
 
     def scale_output(self, value: Any, moments: Any, path: Path = ()) -> Any:
         """Return a scaled copy of `value`, or `value` itself if it is not a sum over one known data set."""

@@ -1,6 +1,5 @@
 """Finds the outputs that a chunk fills under the name of another data set, whose factor therefore cannot scale them."""
 
-import itertools
 from collections.abc import Iterator, Set
 from typing import Any
 
@@ -9,8 +8,6 @@ import numpy as np
 
 from livehist.model.scaling import Path, is_additive, is_histogram_list, list_key_parts
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
-
-MAX_INSPECTED_ITEM_COUNT = 10_000  # Of one dict.
 
 
 def _fills_category(histogram: Any, names: Set[str]) -> bool:
@@ -33,8 +30,7 @@ def iter_mixed_paths(value: Any, dataset: str, other_datasets: Set[str], path: P
     if not other_datasets or dataset in (keys := list_key_parts(path)):
         return
     if is_histogram_list(value) or isinstance(value, dict):
-        items = value.items() if isinstance(value, dict) else enumerate(value)
-        for key, item in itertools.islice(items, MAX_INSPECTED_ITEM_COUNT):
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
             yield from iter_mixed_paths(item, dataset, other_datasets, (*path, key))
     elif isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view:
         if _fills_category(value, other_datasets) if other_datasets.isdisjoint(keys) else not value.empty(flow=True):

@@ -199,4 +199,5 @@ def test_format_version_2_is_readable():
         "dKAAgcQCoXiTxAKheACTqk51bWJlck5vZGWTxAEBAMsAAAAAAAAAAMPAwIAAAAAAAAAAAADwPwAAAAAAAAAAFDGqkGVWeC0="
     )
     partial = transmit_partial(Partial.decode(data))
-    assert (partial.outputs.to_user().tolist(), partial.moments.to_user()) == ([1, 0], {"sums": {"x": 1}})
+    assert partial.outputs.to_user().tolist() == [1, 0]
+    assert partial.moments.to_user() == {"mixed_paths": {()}, "sums": {"x": 1}}

@@ -6,18 +6,22 @@ with each plain attribute in a list of one item. Its other nodes only lack field
 
 from msgspec.structs import replace
 
-from livehist.model.view import MOMENT_SUMS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.nodes.base import ORDERS_PER_RANK, NoneNode, SequenceNode
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry
+from livehist.outputs.nodes.sets import SetNode
 
 _STATES_KEY = encode_plain("livehist.accumulator_states")
 
 
-def migrate_version_2_moments(sums: AnyNode) -> AnyNode:
-    """Version 2 had the sums at the root of the moments, and no mixed paths."""
-    key = encode_plain(MOMENT_SUMS_KEY)
-    return DictNode("dict", "", 0, {key: Entry(key, 0, sums)})
+def migrate_moments(sums: AnyNode | None) -> AnyNode:
+    """Versions 1 and 2 had any sums at the root of the moments, and no mixed paths. So any output may be mixed."""
+    nodes: dict[str, AnyNode] = {MIXED_PATHS_KEY: SetNode.from_values("set", [()])}
+    if sums is not None:
+        nodes[MOMENT_SUMS_KEY] = sums
+    entries = [Entry(encode_plain(key), order, node) for order, (key, node) in enumerate(nodes.items())]
+    return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
 
 
 def _migrate_instance(entry: Entry) -> Entry:

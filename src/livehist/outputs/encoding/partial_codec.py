@@ -26,7 +26,7 @@ from livehist.outputs.arrays.segmented import (
     release_sparse_payloads,
 )
 from livehist.outputs.encoding.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
-from livehist.outputs.encoding.migration import migrate_version_1, migrate_version_2_moments
+from livehist.outputs.encoding.migration import migrate_moments, migrate_version_1
 from livehist.outputs.encoding.plain import decode_integer, encode_integer
 from livehist.outputs.encoding.sections import SectionReader, compute_padded_size, pad_sections
 from livehist.outputs.kernels.calls import join_buffers
@@ -273,8 +273,8 @@ def _decode_partial(data: memoryview) -> PartialFields:
         if version == 1:
             header.root = migrate_version_1(header.root)
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
+    if version in (1, 2):
+        header.moments_root = migrate_moments(header.moments_root)
     if header.moments_root is not None:
-        if version == 2:
-            header.moments_root = migrate_version_2_moments(header.moments_root)
         header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
     return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)
