@@ -3,7 +3,10 @@
 - **Found by:** an independent model that tested the fixes of derived data.
 - **Symptom:** The restored master served nobody.
 - **Cause:** Metadata without a cluster ID got a new random one at each restore.
-- **Fix:** Metadata that has had an earlier term gets a constant ID.
-- **Cost:** Two upgraded clusters have the same ID, so neither refuses the other's state directory. Their job tags still
-  keep each from deleting the other's files.
+- **Fix:** Metadata that has had an earlier term gets an ID that follows from the admin token. A constant came first,
+  but then no upgraded cluster refused another's state directory; masters and sites that stored it extend it. The
+  masters' addresses were rejected as the source, since a restore often moves a sole master to another host.
+- **Cost:** If the token has been replaced since the upgrade, the sites refuse such a backup, and the message says how to
+  give it to them. Another cluster's backup from before its upgrade has no identity and is accepted; job tags keep it
+  from deleting files.
 - **Test:** `tests/unit/test_history.py`.

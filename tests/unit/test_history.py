@@ -6,16 +6,43 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from livehist.master.foreign_sites import ForeignSites
 from livehist.master.history import History
+from livehist.model.codec import encode
+from livehist.model.control_messages import Report
+from livehist.submaster.cluster_identity import ClusterIdentity
 
 
 @pytest.mark.parametrize(("term", "expected_count"), [(1, 2), (7, 1)], ids=["new", "earlier release"])
 def test_backups_of_an_earlier_release_get_one_id_and_new_clusters_their_own(term, expected_count):
     store = SimpleNamespace(term=term, get_prefix=AsyncMock(return_value={}), commit=AsyncMock())
-    histories = [History(store), History(store)]
+    histories = [History(store, "token"), History(store, "token")]
     for history in histories:
         asyncio.run(history.load())
     assert len({history.cluster_id for history in histories}) == expected_count
+
+
+@pytest.mark.parametrize("stored_id", ["", "upgraded"], ids=["188a457", "ea5baec"])
+def test_upgraded_clusters_refuse_each_other(stored_id):
+    async def check_clusters():
+        record = encode({"format_version": 1, "cluster_id": stored_id, "index": 0, "job_count": 0})
+        records = {"history/abcdef01": record} if stored_id else {}
+        store = SimpleNamespace(term=7, get_prefix=AsyncMock(return_value=records), commit=AsyncMock())
+        own, other = histories = [History(store, "first token"), History(store, "second token")]
+        identity = ClusterIdentity(cluster_id=stored_id)
+
+        def is_accepted(history):
+            report = Report("site", "", "", 1, 0.0, "", 0, cluster_id=identity.cluster_id)
+            return ForeignSites().accept_report(report, history.cluster_id)
+
+        for history in histories:
+            await history.load()
+        assert is_accepted(own)
+        for history in histories:
+            identity = identity.adopt_term(history.cluster_id, history.saved_token)
+        assert (is_accepted(own), is_accepted(other)) == (True, False)
+
+    asyncio.run(check_clusters())
 
 
 def test_jobs_before_a_term_that_the_metadata_lacks_lose_no_files(monkeypatch):
@@ -25,7 +52,7 @@ def test_jobs_before_a_term_that_the_metadata_lacks_lose_no_files(monkeypatch):
     async def start_term():
         store = SimpleNamespace(term=1, commit=commit)
         store.get_prefix = AsyncMock(return_value={key: value for key, value in records.items() if value})
-        await (history := History(store)).load()
+        await (history := History(store, "token")).load()
         return history
 
     async def check_restore():

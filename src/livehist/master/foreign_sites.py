@@ -25,7 +25,7 @@ class ForeignSites:
     def accept_report(self, report: Report, cluster_id: str) -> bool:
         """Return whether the sender belongs to `cluster_id`, or to no cluster yet."""
         self._has_report.set()
-        if report.cluster_id in ("", cluster_id):
+        if cluster_id.startswith(report.cluster_id):
             return True
         reason = (
             f"site {report.name} belongs to cluster {report.cluster_id}, but the master's state directory to cluster "

@@ -8,6 +8,7 @@ any file of an earlier job, and the history starts anew.
 """
 
 import asyncio
+import hashlib
 import logging
 import secrets
 
@@ -21,7 +22,8 @@ PREFIX = "history/"
 RECORD_FORMAT_VERSION = 1
 MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only once a leader has seen them referenced.
 SAVE_INTERVAL_SECONDS = 1.0
-UPGRADED_CLUSTER_ID = "upgraded"  # Of an earlier release's metadata. Each of its backups must get the same one.
+UPGRADED_ID_PREFIX = "upgraded"  # One release stored it alone. A site accepts an ID that extends its own.
+_TOKEN_HASH_ITERATIONS = 100_000  # Every node sees the ID, and an operator may have chosen a short token.
 
 logger = logging.getLogger(__name__)
 
@@ -36,10 +38,14 @@ class _TermRecord(Struct, frozen=True):
 
 
 class History:
-    """`cluster_id` is valid after `load`. New metadata gets a random one."""
+    """`cluster_id` is valid after `load`. New metadata gets a random one.
 
-    def __init__(self, store: FencedStore) -> None:
+    Each backup of an earlier release's metadata must get the same one, so that follows from `admin_token`.
+    """
+
+    def __init__(self, store: FencedStore, admin_token: str) -> None:
         self.cluster_id = ""
+        self._admin_token = admin_token
         self._store = store
         self._token = secrets.token_hex(4)
         self._index = 0
@@ -58,6 +64,9 @@ class History:
         keys = sorted(records, key=lambda key: records[key].index)
         self._job_counts |= {key.removeprefix(PREFIX): records[key].job_count for key in keys[-MAX_TERM_COUNT:]}
         self.cluster_id = records[keys[-1]].cluster_id if keys else self._create_cluster_id()
+        if self.cluster_id == UPGRADED_ID_PREFIX:
+            digest = hashlib.pbkdf2_hmac("sha256", self._admin_token.encode(), b"cluster ID", _TOKEN_HASH_ITERATIONS, 8)
+            self.cluster_id += f"-{digest.hex()}"
         self._index = records[keys[-1]].index + 1 if keys else 0
         await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self._encode_record())
 
@@ -87,7 +96,7 @@ class History:
         return tag.token in self._job_counts and (has_query_record or tag.number <= self._job_counts[tag.token])
 
     def _create_cluster_id(self) -> str:
-        return secrets.token_hex(8) if self._store.term == 1 else UPGRADED_CLUSTER_ID
+        return secrets.token_hex(8) if self._store.term == 1 else UPGRADED_ID_PREFIX
 
     def _encode_record(self) -> dict[str, bytes]:
         record = _TermRecord(RECORD_FORMAT_VERSION, self.cluster_id, self._index, self._job_counts[self._token])

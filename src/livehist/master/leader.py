@@ -81,7 +81,7 @@ class Leader:
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
-        self._history, self._foreign_sites = History(store), ForeignSites()
+        self._history, self._foreign_sites = History(store, settings.admin_token), ForeignSites()
         self._derived = manager.DerivedManager(store, self._history, references, self._stores, self.tasks)
         self._runner = QueryRunner(
             self._table,

@@ -21,6 +21,11 @@ class ClusterIdentity(msgspec.Struct, frozen=True):
     cluster_id: str = ""
     term_token: str = ""
 
+    def adopt_term(self, cluster_id: str, term_token: str) -> "ClusterIdentity":
+        """Only an absent ID, or the prefix that one release gave all upgraded clusters, is replaced."""
+        is_extension = cluster_id.startswith(self.cluster_id)
+        return ClusterIdentity(cluster_id=cluster_id if is_extension else self.cluster_id, term_token=term_token)
+
 
 def load_identity(state_directory: Path) -> ClusterIdentity:
     path = state_directory / CLUSTER_ID_FILE_NAME

@@ -125,8 +125,7 @@ class SubmasterServer:
 
     def _adopt_identity(self, directive: Directive) -> None:
         if directive.term_token not in ("", self._identity.term_token):
-            cluster_id = self._identity.cluster_id or directive.cluster_id
-            self._identity = ClusterIdentity(cluster_id=cluster_id, term_token=directive.term_token)
+            self._identity = self._identity.adopt_term(directive.cluster_id, directive.term_token)
             if self._save_identity is not None:
                 self._tasks.spawn(asyncio.to_thread(self._save_identity, self._identity))
 
