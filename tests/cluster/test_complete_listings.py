@@ -7,7 +7,7 @@ import time
 import awkward as ak
 import pytest
 
-from livehist import LocalCluster, RegistrationError, Snapshot
+from livehist import LivehistError, LocalCluster, RegistrationError, Snapshot, run_local
 from livehist.errors import ReadError
 from livehist.events.listing import list_files
 from livehist.file_service.matching import match_patterns
@@ -18,6 +18,15 @@ from tests.storage_servers import start_https_server, start_xrootd_cluster, star
 
 def list_names(client, patterns):
     return [file.name for file in client.scan_fileset({"files_": patterns})["files_"]]
+
+
+def wait_for_listing(redirector_url, pattern):
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        with contextlib.suppress(ReadError):  # Both data servers must have connected.
+            return list_files(redirector_url, pattern, 2)
+        time.sleep(0.2)
+    return list_files(redirector_url, pattern, 2)
 
 
 @contextlib.contextmanager
@@ -128,15 +137,21 @@ def test_url_glob_has_its_matches_outside_the_root(require_program):
         assert names == ["dy/a.root", f"{server.url}user/dy/b.root"]
 
 
+def test_wildcard_in_an_unlistable_directory_above_the_root_names_the_alternative(require_program):
+    with start_xrootd_server(require_program) as server:
+        write_events(server.directory / "store/mc/dy/a.root", [1])
+        (server.directory / "store").chmod(0o311)
+        with LocalCluster({"site": f"{server.url}store/mc"}, workers_per_site=1) as cluster:
+            with pytest.raises(RegistrationError, match="to search only the storage roots, use a pattern relative"):
+                list_names(cluster.connect(), f"{server.url}store/*/dy/*.root")
+            assert list_names(cluster.connect(), "dy/*.root") == ["dy/a.root"]
+        (server.directory / "store").chmod(0o755)
+
+
 def test_glob_at_a_redirector_finds_a_file_whose_absence_is_cached(require_program):
     with start_xrootd_cluster(require_program) as (redirector, server, _):
         (server.directory / "job1").mkdir()
-        deadline = time.monotonic() + 60
-        while time.monotonic() < deadline:
-            with contextlib.suppress(ReadError):  # Both data servers must have connected.
-                assert list_files(redirector.url, "job*/out.root", 2) == []
-                break
-            time.sleep(0.2)
+        assert wait_for_listing(redirector.url, "job*/out.root") == []
         (server.directory / "job1/out.root").touch()
         assert list_files(redirector.url, "job*/out.root", 2) == ["job1/out.root"]
 
@@ -150,12 +165,66 @@ def test_http_root_is_asked_for_its_registered_files(tmp_path, monkeypatch, requ
             client = cluster.connect()
             client.register_dataset("dy", "*.root")
             (tmp_path / "local/b.root").unlink()
-            assert client.refresh_dataset("dy").file_count == 2
-            assert list_names(client, "*.root") == ["a.root", "b.root"]
+            for call in (lambda: client.refresh_dataset("dy"), lambda: list_names(client, "*.root")):
+                with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
+                    call()
             server.edit_response = lambda *_: (403, {}, b"")
             assert list_names(client, tmp_path / "local/a.root") == ["a.root"]
             with pytest.raises(RegistrationError, match="cannot list storage root fnal"):
                 list_names(client, "b.root")
+
+
+@pytest.mark.filterwarnings("error:HTTP has no directory listing")
+@pytest.mark.parametrize("has_only_replicas", [False, True])
+def test_glob_beside_an_http_root_needs_a_declaration(tmp_path, monkeypatch, require_program, has_only_replicas):
+    with start_https_server(tmp_path, monkeypatch, require_program) as server:
+        write_events(tmp_path / "local/a[1].root", [1])
+        write_events(server.directory / "b.root", [2])
+        roots = [
+            {"name": "cern", "location": str(tmp_path / "local")},
+            {"name": "fnal", "location": server.url, "has_only_replicas": has_only_replicas},
+        ]
+        settings = {role: {"storage_roots": roots} for role in ("submaster", "worker")}
+        with LocalCluster({"site": None}, workers_per_site=1, node_settings=settings) as cluster:
+            client = cluster.connect()
+            assert list_names(client, f"{tmp_path}/local/*.root") == list_names(client, "a[1].root") == ["a[1].root"]
+            if has_only_replicas:
+                assert list_names(client, "*.root") == ["a[1].root"]
+                client.register_dataset("named", "b.root")
+                assert list_names(client, "*.root") == ["a[1].root", "b.root"]
+            else:
+                with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
+                    list_names(client, "*.root")
+
+
+def test_logical_name_may_have_parent_components(storage, cluster):
+    client = cluster.connect()
+    assert list_names(client, "tt/../dy/*.root") == ["dy/a.root", "dy/b.root"]
+    assert run_local(len, "tt/../dy/*.root", root=storage / "sites/cern").outputs == 1
+    (storage / "sites/cern/link").symlink_to(storage / "disk/fnal/dy")
+    try:
+        for pattern, problem in [("link/..", "symbolic link"), ("d*/..", "wildcard"), ("dy/../../cern", "leaves")]:
+            with pytest.raises(LivehistError, match=problem):
+                list_names(client, f"{pattern}/dy/*.root")
+    finally:
+        (storage / "sites/cern/link").unlink()
+
+
+def test_literal_last_component_needs_no_xrootd_listing(require_program):
+    with start_xrootd_cluster(require_program) as (redirector, server, _):
+        for name in ("job1", "job2"):
+            (server.directory / name).mkdir()
+            (server.directory / name).chmod(0o311)
+        assert wait_for_listing(redirector.url, "job*/out.root") == []
+        (server.directory / "job1/out.root").touch()
+        assert list_files(redirector.url, "job*/out.root", 2) == ["job1/out.root"]
+        assert list_files(server.url, "job*/out.root") == ["job1/out.root"]
+        (server.directory / "job2").chmod(0)
+        for pattern in ("job1/*.root", "job*/out.root"):
+            with pytest.raises(ReadError, match="ermission denied"):
+                list_files(server.url, pattern)
+        for name in ("job1", "job2"):
+            (server.directory / name).chmod(0o755)
 
 
 def test_literal_last_component_matches_a_broken_link(require_program):

@@ -7,7 +7,7 @@ from livehist.errors import ReadError
 from livehist.events.backends import local
 from livehist.events.files import scan_file
 from livehist.model.catalog_messages import ScanDepth
-from tests.cluster.test_catalog import write_events
+from tests.cluster.test_catalog import copy_file, write_events
 from tests.event_files import read_column
 from tests.storage_servers import start_https_server
 from tests.unit.test_deferred_hashing import edit_in_place, write_large_file
@@ -24,7 +24,7 @@ def test_corruption_of_an_unhashed_file_is_detected(tmp_path, monkeypatch):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like any other empty directory")
-def test_mount_point_that_was_never_seen_with_files_fails_a_glob(tmp_path):
+def test_undeclared_mount_point_that_was_never_seen_with_files_fails_a_glob(tmp_path):
     write_events(tmp_path / "disk1/a.root", [1])
     (tmp_path / "disk2").mkdir()
     with pytest.raises(livehist.RegistrationError):
@@ -32,9 +32,9 @@ def test_mount_point_that_was_never_seen_with_files_fails_a_glob(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="HTTP has no directory listing")
-def test_glob_finds_an_unregistered_file_under_an_http_root(tmp_path, monkeypatch, require_program):
+def test_glob_finds_a_further_file_under_an_http_root_that_mirrors_its_matches(tmp_path, monkeypatch, require_program):
     with start_https_server(tmp_path, monkeypatch, require_program) as server:
-        write_events(tmp_path / "local/a.root", [1])
+        copy_file(write_events(tmp_path / "local/a.root", [1]), server.directory / "a.root")
         write_events(server.directory / "b.root", [2])
         with (
             livehist.LocalCluster({"cern": tmp_path / "local", "fnal": server.url}, workers_per_site=1) as cluster,

@@ -102,6 +102,19 @@ def _match_names(globs: Mapping[int, str], names: Collection[str]) -> set[tuple[
     return {(index, name) for index, pattern in globs.items() for name in names if matches_name(pattern, name)}
 
 
+def _check_mirror(root: str, globs: Mapping[int, str], listings: Mapping[str, Listing]) -> None:
+    """Refuse `globs` unless, as far as is known, the unlisted `root` has exactly the matches of the listed roots."""
+    listed_matches = set(_list_matches({name: item for name, item in listings.items() if item.supports_globs}))
+    indexes = {index for index, _ in listed_matches.symmetric_difference(listings[root].matches)}
+    raise_problems(
+        [
+            f"pattern {globs[index]!r} may have further matches under storage root {root}, since HTTP has no directory "
+            "listing; name each file, use an absolute path or URL, or have that root declared with has_only_replicas"
+            for index in sorted(indexes & globs.keys())
+        ]
+    )
+
+
 def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing]) -> FilesByRoot:
     tree_by_name = assign_trees(patterns, _list_matches(listings))
     return {
@@ -299,11 +312,18 @@ class ClusterScan:
         """Ask `root` for each match of a glob that another root lists, or that was registered under `root`."""
         globs = {index: item for index, item in enumerate(patterns) if glob.has_magic(item) and not is_absolute(item)}
         matches = {match for match in _list_matches(listings) if match[0] in globs}
-        if wildcard_globs := {index: item for index, item in globs.items() if glob.has_magic(remove_escapes(item))}:
-            self.unlisted_roots.add(root)
+        wildcard_globs = {
+            index: item
+            for index, item in globs.items()
+            if glob.has_magic(remove_escapes(item)) and (index, item) not in matches  # That is a name with brackets.
+        }
+        if wildcard_globs:
             names = await self._history.list_registered_names(root)
             matches |= await run_gil_bound(_match_names, wildcard_globs, names)
         await self._add_matches(listings, [(index, glob.escape(name)) for index, name in sorted(matches)], [root])
+        if wildcard_globs and not listings[root].has_only_replicas:
+            await run_gil_bound(_check_mirror, root, wildcard_globs, listings)
+            self.unlisted_roots.add(root)
 
     async def _add_outside_matches(self, patterns: list[str], listings: dict[str, Listing], roots: list[str]) -> None:
         """A match of a wildcard above a storage root is under another root, or is a URL, or fails the scan."""

@@ -454,7 +454,7 @@ class Client:
             if isinstance(response.message, messages.Datasets) and (roots := response.message.unlisted_roots):
                 warnings.warn(
                     f"HTTP has no directory listing, so under the storage roots {roots} a glob matches only files that "
-                    "are registered or have a replica elsewhere; name any other file",
+                    "have a replica elsewhere; name any other file",
                     RuntimeWarning,
                     stacklevel=3,
                 )

@@ -9,10 +9,11 @@ import urllib.parse
 from collections.abc import Callable, Iterator
 
 from livehist.errors import InvalidRequestError, ReadError
-from livehist.events.backends.interface import DirectoryEntry, get_backend
-from livehist.events.wildcards import matches_part, remove_escapes, unescape_wildcards
+from livehist.events.backends.interface import AccessDeniedError, DirectoryEntry, get_backend
+from livehist.events.wildcards import matches_part, remove_escapes, resolve_parent_directories, unescape_wildcards
 from livehist.model.files import is_url
 from livehist.model.urls import has_wildcards, is_http_url, is_xrootd_url, split_parameters, strip_credentials
+from livehist.system.mount_table import find_unmounted_declaration
 
 MAX_DIRECTORY_DEPTH = 32
 
@@ -36,6 +37,27 @@ def join_location(root_location: str, name: str) -> str:
     return f"{path.removesuffix('/')}/{name}{parameters}"
 
 
+def _remove_parent_components(location: str, pattern: str) -> str:
+    """Return the relative `pattern` without each `..` that stays inside the storage root `location`."""
+    parts = pattern.split("/")
+    if ".." not in parts:
+        return pattern
+    if glob.has_magic(remove_escapes("/".join(parts[: -parts[::-1].index("..") - 1]))):
+        raise InvalidRequestError(f"pattern {pattern!r} has '..' after a wildcard; name the directory without '..'")
+    if not is_url(location):
+        path = os.path.join(glob.escape(os.path.abspath(location)), pattern)
+        if resolve_parent_directories(path) != os.path.normpath(path):
+            raise InvalidRequestError(f"pattern {pattern!r} has '..' after a symbolic link; name its target")
+    return posixpath.normpath(pattern)
+
+
+def _check_mount_point(empty_directory: str) -> None:
+    if declaration_path := find_unmounted_declaration(empty_directory):
+        raise ReadError(
+            f"{empty_directory} is empty because the file system that {declaration_path} declares for it is not mounted"
+        )
+
+
 def list_files(
     location: str,
     pattern: str,
@@ -47,8 +69,10 @@ def list_files(
     An entry that cannot be stat'ed is returned if it may be a match or contain one, so that opening it reports it.
     An HTTP root has no listing, and only names match there.
     `report_empty_directory` receives each directory without visible entries in which a glob looks for files, or for
-    an ancestor of them. The mount point of an unmounted file system is such a directory.
+    an ancestor of them. The mount point of an unmounted file system is such a directory, and raises `ReadError` if
+    this machine declares it.
     """
+    pattern = _remove_parent_components(location, pattern)
     join_location(location, pattern.replace("?", "*"))  # Refuses a pattern that leaves the root.
     if not is_url(location) and not os.path.isdir(location):
         raise ReadError(f"the storage root {location} is not an accessible directory")
@@ -62,7 +86,13 @@ def list_files(
         return [literal_name]
     if is_http_url(location) or not glob.has_magic(remove_escapes(pattern)):
         return []
-    return _expand_glob(location, parts, data_server_count, report_empty_directory)
+    empty_directories = set[str]()
+    names = _expand_glob(location, parts, data_server_count, empty_directories.add)
+    for directory in sorted(empty_directories):
+        if not is_url(location):
+            _check_mount_point(join_location(location, directory))
+        report_empty_directory(directory)
+    return names
 
 
 def _expand_glob(
@@ -85,12 +115,15 @@ def _expand_glob(
         report_empty_directory(directory)
 
     def has_file(directory: str, name: str) -> bool:
-        if backend.is_file(join_location(location, posixpath.join(directory, name))):
+        if backend.is_file(file_location := join_location(location, posixpath.join(directory, name))):
             return True
         with contextlib.suppress(ReadError):
             find_empty_directory(directory)
         # A redirector caches the absence of a file, whereas a listing asks each data server.
-        entries = list_directory(directory) if is_xrootd_url(location) else []
+        try:
+            entries = list_directory(directory) if is_xrootd_url(location) else []
+        except AccessDeniedError:  # As in a shell, a literal component needs no permission to list its directory.
+            return backend.is_file(file_location, data_server_count)
         return any(entry.name == name and not entry.is_directory for entry in entries)
 
     def match_parts(directory: str, index: int) -> Iterator[str]:
@@ -132,5 +165,11 @@ def expand_url(url: str) -> list[str]:
     directory = path
     while has_wildcards(directory):
         directory = directory.rpartition("/")[0]
-    names = list_files(f"{directory}/{parameters}", path[len(directory) + 1 :])
+    try:
+        names = list_files(f"{directory}/{parameters}", path[len(directory) + 1 :])
+    except AccessDeniedError as error:
+        raise ReadError(
+            f"cannot find all matches of {strip_credentials(url)}: {error}; to search only the storage roots, "
+            "use a pattern relative to them"
+        ) from error
     return [f"{directory}/{name}{parameters}" for name in names]

@@ -81,7 +81,7 @@ def match_patterns(root: StorageRoot | None, patterns: list[str]) -> Listing:
             path for path in paths if not (path.startswith(f"{prefix}/") or is_private(os.path.dirname(path)))
         ]
 
-    listing = Listing([], 0)
+    listing = Listing([], 0, has_only_replicas=root.has_only_replicas)
     with ThreadPoolExecutor(MAX_CONCURRENT_URL_SCANS) as pool:
         results = map(match_pattern, patterns) if is_local else pool.map(match_pattern, patterns)
         for index, (names, outside_locations) in enumerate(results):

@@ -40,9 +40,9 @@ def normalize_pattern(pattern: str) -> str:
         return pattern
     if ".." not in pattern.split("/"):
         return posixpath.normpath(pattern)
-    if not is_absolute(pattern):
+    if posixpath.normpath(pattern).split("/")[0] == "..":
         raise InvalidRequestError(
-            f"pattern {pattern!r} matches no file from the working directory, and a logical name has no '..'"
+            f"pattern {pattern!r} matches no file from the working directory, and its '..' leaves the storage roots"
         )
     return pattern
 
@@ -91,7 +91,7 @@ def has_wildcard_above(pattern: str, location: str) -> bool:
 
 def matches_name(pattern: str, name: str) -> bool:
     """Return whether the relative glob `pattern` matches the logical name `name`."""
-    parts = pattern.split("/") + ["*"] * (posixpath.basename(pattern) == "**")
+    parts = posixpath.normpath(pattern).split("/") + ["*"] * (posixpath.basename(pattern) == "**")
     return "." in _strip_prefix([*parts, "."], name.split("/"))
 
 

@@ -53,9 +53,10 @@ def _expand_pattern(pattern: str, root: str | None) -> list[str]:
             return names + [url for url in urls if not make_relative(url, root)]
     if is_url(pattern):
         return expand_url(pattern)
-    is_path, pattern = is_explicit_path(pattern), resolve_parent_directories(os.path.expanduser(pattern))
+    logical_pattern, pattern = pattern, resolve_parent_directories(os.path.expanduser(pattern))
+    is_path = is_explicit_path(logical_pattern)
     may_be_name = not pattern.startswith(("/", "../")) and not (is_path and _expand_local_glob(pattern))
-    if root is not None and may_be_name and (names := list_files(root, pattern)):
+    if root is not None and may_be_name and (names := list_files(root, logical_pattern)):
         return names
     paths = [pattern] if os.path.isfile(pattern) else _expand_local_glob(pattern)
     names = paths if root is None else [os.path.relpath(path, root) for path in paths]

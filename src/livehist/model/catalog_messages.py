@@ -46,6 +46,7 @@ class Listing(Struct):
     is_populated: bool = False
     empty_directories: list[str] = []
     outside_matches: list[tuple[int, str]] = []
+    has_only_replicas: bool = False
 
 
 class FileRequest(NamedTuple):

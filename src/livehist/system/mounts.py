@@ -2,7 +2,6 @@
 
 import glob
 import os
-import re
 import stat
 from collections.abc import Iterable
 from contextlib import suppress
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from livehist.system.access_rules import SHARED_MEMORY_DIRECTORY, Access, Rules
 from livehist.system.linux import call_libc
+from livehist.system.mount_table import read_mount_options
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
@@ -17,7 +17,6 @@ _LOCKED_FLAG_BY_OPTION = {"nosuid": 2, "nodev": 4, "noexec": 8}  # A user namesp
 _DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
 _TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
 _TEMPORARY_DIRECTORY, _HOST_TEMPORARY_DIRECTORY = Path("/tmp"), Path("/dev/host/tmp")
-_OCTAL_ESCAPE = re.compile(r"\\([0-7]{3})")
 
 # Those that a confined process may use. They exclude disks and terminals.
 DEVICES = [Path(path) for pattern in _DEVICE_PATTERNS for path in glob.glob(f"/dev/{pattern}")]
@@ -49,9 +48,7 @@ def _bind_descriptor(descriptor: int, target: Path) -> None:
 
 
 def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
-    rows = [os.fsdecode(line).split(" ") for line in Path("/proc/self/mounts").read_bytes().split(b"\n") if line]
-    for escaped_path, options in {row[1]: row[3] for row in rows}.items():
-        path = Path(_OCTAL_ESCAPE.sub(lambda match: chr(int(match[1], 8)), escaped_path))
+    for path, options in read_mount_options().items():
         if path not in excluded_paths:
             locked_flags = sum(_LOCKED_FLAG_BY_OPTION.get(option, 0) for option in options.split(","))
             try:

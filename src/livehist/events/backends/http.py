@@ -192,7 +192,7 @@ class HttpFile:
 open_file = HttpFile
 
 
-def is_file(location: str) -> bool:
+def is_file(location: str, data_server_count: int | None = None) -> bool:
     try:
         HttpFile(location)
     except _NotFoundError:

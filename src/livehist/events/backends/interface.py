@@ -19,6 +19,10 @@ class StaleHandleError(ReadError):
     """The file's stamp changed after it was opened. Its content may or may not have changed."""
 
 
+class AccessDeniedError(ReadError):
+    """An XRootD server denies access to the URL."""
+
+
 class DirectoryEntry(NamedTuple):
     name: str
     is_directory: bool | None  # None if the storage cannot stat the entry, as for a broken symbolic link.
@@ -53,7 +57,8 @@ class Backend(Protocol):
     def open_file(self, location: str, allows_replaced: bool = False) -> FileHandle:
         """With `allows_replaced`, the handle may be of a file that another has since replaced at `location`."""
 
-    def is_file(self, location: str) -> bool: ...
+    def is_file(self, location: str, data_server_count: int | None = None) -> bool:
+        """With `data_server_count`, a redirector's data servers are asked, and not its cache."""
 
     def list_directory(self, location: str, data_server_count: int | None) -> list[DirectoryEntry]:
         """Return the directory's entries, or none if it does not exist. Only a redirector needs the count."""

@@ -79,7 +79,7 @@ def _check_ancestors(missing_path: str) -> None:
         raise ReadError(f"cannot access {missing_path}: {path} is a broken symbolic link")
 
 
-def is_file(location: str) -> bool:
+def is_file(location: str, data_server_count: int | None = None) -> bool:
     """A broken symbolic link counts as a file, so that its registration fails instead of omitting it."""
     try:
         os.lstat(location)

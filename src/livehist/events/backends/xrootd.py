@@ -19,7 +19,7 @@ from XRootD.client.flags import DirListFlags, HostTypes, StatInfoFlags
 from XRootD.client.url import URL
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
+from livehist.events.backends.interface import AccessDeniedError, ByteRange, DirectoryEntry, StaleHandleError
 from livehist.events.backends.retries import ServerError, TransientError, call_with_retries, compute_timeout, start_call
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
@@ -54,10 +54,6 @@ class _NotFoundError(ReadError):
     """The server has no file or directory at the URL."""
 
 
-class _NotAuthorizedError(ReadError):
-    """The server denies access to the URL."""
-
-
 def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_count: int = 0) -> Any:
     status, response = method(*arguments, timeout=math.ceil(compute_timeout(byte_count)))
     if status.ok and status.code == _PARTIAL_SUCCESS:
@@ -68,7 +64,7 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_
     if status.errno == _NOT_FOUND:
         raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED:
-        raise _NotAuthorizedError(f"cannot read {strip_credentials(url)}: {message}")
+        raise AccessDeniedError(f"cannot read {strip_credentials(url)}: {message}")
     raise (ServerError if status.code == _ERROR_RESPONSE else TransientError)(message)
 
 
@@ -249,7 +245,7 @@ def _check_directory_links(location: str) -> None:
         if not name or _query_file_system(location, "stat") is not None:
             return
         listing = _query_file_system(parent, "dirlist")
-    except _NotAuthorizedError:  # The directory is above the exported path or the token's scope.
+    except AccessDeniedError:  # The directory is above the exported path or the token's scope.
         return
     if listing is None:
         _check_directory_links(parent)
@@ -257,7 +253,9 @@ def _check_directory_links(location: str) -> None:
         raise ReadError(f"cannot list {strip_credentials(location)}: it is a broken symbolic link")
 
 
-def is_file(location: str) -> bool:
+def is_file(location: str, data_server_count: int | None = None) -> bool:
+    if data_server_count is not None:
+        return any(map(is_file, _locate_directory(location, data_server_count)))
     if (status := _query_file_system(location, "stat")) is None:
         _check_directory_links(_split_url(location)[0])
     return status is not None and not _is_directory(status)
