@@ -7,8 +7,10 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+import livehist
 from livehist.errors import QueryFailedError
 from livehist.shipping.bundle import build_bundle
+from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -16,9 +18,11 @@ requires_random_secret = pytest.mark.skipif(not any(get_hash_secret()), reason="
 HEADER = "import enum, functools, hist, numpy\nLETTERS = 'abcdefghijklmnopqrstuvwxyz'\n"
 
 
-def test_interpreter_starts_with_the_given_secret():
+@pytest.mark.parametrize("is_confined", [False, True])
+def test_interpreter_starts_with_the_given_secret(is_confined):
+    interpreter = confine_command([sys.executable], [], [livehist.__path__[0]], []) if is_confined else [sys.executable]
     source = "import json; from livehist.system.hash_secret import *; print(hash('keys'), get_hash_secret().hex())"
-    command = [sys.executable, *build_interpreter_arguments(get_hash_secret()), "-c", source]
+    command = [*interpreter, *build_interpreter_arguments(get_hash_secret()), "-c", source]
     output = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, text=True, timeout=60)
     assert output.split() == [str(hash("keys")), get_hash_secret().hex()]
 

@@ -16,7 +16,7 @@ from livehist.system.linux import call_libc, set_process_option
 HASH_SECRET_BYTES = 24
 
 _PR_SET_PTRACER = 0x59616D61
-_PTRACE_CONT, _PTRACE_DETACH, _PTRACE_SYSCALL, _PTRACE_SEIZE = 7, 17, 24, 0x4206
+_PTRACE_POKEDATA, _PTRACE_CONT, _PTRACE_DETACH, _PTRACE_SYSCALL, _PTRACE_SEIZE = 5, 7, 17, 24, 0x4206
 _PTRACE_O_TRACEEXEC, _PTRACE_EVENT_EXEC = 0x10, 4
 _SECRET = (ctypes.c_char * HASH_SECRET_BYTES).in_dll(ctypes.pythonapi, "_Py_HashSecret")
 
@@ -53,7 +53,7 @@ def _write_secret(pid: int, hash_secret: bytes) -> None:
     status = os.waitpid(pid, 0)[1]
     while status >> 16 != _PTRACE_EVENT_EXEC:
         status = _resume_tracee(pid, _PTRACE_CONT, status)
-    memory, was_zero = os.open(f"/proc/{pid}/mem", os.O_RDWR), False
+    memory, was_zero = os.open(f"/proc/{pid}/mem", os.O_RDONLY), False
     while True:  # Until the loader has mapped the zeroed variables, the address has other bytes or none.
         status = _resume_tracee(pid, _PTRACE_SYSCALL, status)
         if (base := _read_base_addresses(pid).get(path)) is not None:
@@ -62,7 +62,10 @@ def _write_secret(pid: int, hash_secret: bytes) -> None:
                 if was_zero and not is_zero:
                     break
                 was_zero = is_zero
-    os.pwrite(memory, hash_secret, base + offset)
+    for index, word in enumerate(
+        words := memoryview(hash_secret).cast("l")
+    ):  # A confined process has a read-only /proc.
+        call_libc("ptrace", _PTRACE_POKEDATA, pid, base + offset + index * words.itemsize, word)
     call_libc("ptrace", _PTRACE_DETACH, pid, 0, 0)
 
 
