@@ -298,6 +298,15 @@ def test_flattened_array_is_a_view_only_as_in_awkward(is_optional):
     check_calls(lambda: np.shares_memory(ak.flatten(array, axis=None).to_numpy(), values), {"array": []})
 
 
+@pytest.mark.parametrize("is_optional", [False, True])
+@pytest.mark.parametrize("flags", list(itertools.product([False, True], repeat=3)))
+def test_flattened_selection_is_a_view_only_as_in_awkward(flags, is_optional):
+    values = np.arange(6.0)
+    array = ak.unflatten(values, [1, 3, 2])
+    array = (array.mask if is_optional else array)[np.array(flags)]
+    check_calls(lambda: np.shares_memory(ak.flatten(array, axis=None).to_numpy(), values), {"array": []})
+
+
 def test_cached_indexes_are_not_pickled_and_need_no_garbage_collection(request):
     gc.disable()
     request.addfinalizer(gc.enable)

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from awkward.contents import IndexedOptionArray, ListOffsetArray, NumpyArray
+from awkward.contents import IndexedOptionArray, ListArray, ListOffsetArray, NumpyArray
 
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward import arrays, indexes, layouts
@@ -32,6 +32,7 @@ def flatten_numbers(array: Any, axis: Any, highlevel: bool, behavior: Any, attrs
     arrays.check_default_options(array, highlevel, behavior, attrs)
     layout = inner = arrays.get_layout(array)
     while type(layout := layouts.remove_index(layout)) is not NumpyArray:
+        layout = layouts.pack_scattered_lists(layout) if type(layout) is ListArray else layout
         is_option = type(layout) in OPTION_TYPES
         layout = select_valid_items(layout, index_valid_items([layout])) if is_option else layouts.pack_lists(layout)[1]
     check_supported(layout._data.ndim == 1 and layouts.is_plain(layout))

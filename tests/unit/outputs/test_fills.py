@@ -300,3 +300,17 @@ def test_moments_leave_a_large_histogram_sparse():
         assert histogram.storage_type is bh.storage.Weight
         assert build_chunk_moments(histogram, chunk, ["data"]) == {}
         assert type(CORE_SLOT.__get__(histogram)) is SparseStorage
+
+
+@pytest.mark.parametrize("histogram_class", [hist.Hist, bh.Histogram])
+@pytest.mark.parametrize("bin_count", [1000, 20_000])
+def test_converted_histogram_shares_its_bins_after_growth(histogram_class, bin_count):
+    def fill_both():
+        original = hist.Hist.new.StrCat([], growth=True).Reg(bin_count, 0, 1).Weight().fill("a", [0.5])
+        converted = histogram_class(original)
+        original.fill("b", [0.5] * 2)
+        fill_variations(converted, {"c": 3}, np.array([0.5]), axis=0)
+        return [item.values().sum(axis=1).tolist() for item in (original, converted)]
+
+    with install_fast_fills():
+        assert fill_both() == [[1, 2, 3]] * 2

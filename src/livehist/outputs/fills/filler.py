@@ -9,7 +9,7 @@ import numpy as np
 
 from livehist.environment.library_patches import UnsupportedInputError
 from livehist.outputs.fills.binning import EntryBins, convert_to_floats, find_indexes, locate_entries
-from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SparseStorage
+from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE, SHARED_CORE_BY_ID, SparseStorage
 from livehist.outputs.kernels.calls import Floats, call_kernel
 from livehist.outputs.nodes.axes import list_strides
 from livehist.system.linux import libc
@@ -84,6 +84,8 @@ class Filler:
         key = {index: find_indexes(axes[index], value) for index, value in scalars.items()}
         growing_axes = [index for index in key if not 0 <= key[index] < axes[index].extent]
         if any(axes[index].traits_ordered or not axes[index].traits_growth for index in growing_axes):
+            raise UnsupportedInputError
+        if growing_axes and id(self.storage) in SHARED_CORE_BY_ID:
             raise UnsupportedInputError
 
         sparse = self.storage if type(self.storage) is SparseStorage else None

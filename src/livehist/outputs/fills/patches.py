@@ -21,6 +21,7 @@ from livehist.outputs.fills.filler import Filler, broadcast_scalars, collapse_co
 from livehist.outputs.fills.sparse_storage import (
     CORE_SLOT,
     FIELD_COUNT_BY_CORE_TYPE,
+    SHARED_CORE_BY_ID,
     SparseStorage,
     materialize_storage,
 )
@@ -46,6 +47,8 @@ def _initialize_histogram(self: Any, *axes: Any, storage: Any = None, **options:
                 self.axes = self._generate_axes_()
                 return
     _initialize_stock(self, *axes, storage=storage, **options)
+    if axes and isinstance(axes[0], bh.Histogram):
+        SHARED_CORE_BY_ID[id(self._hist)] = self._hist
 
 
 def _is_filler_faster(storage: Any, coordinates: Any) -> bool:

@@ -1,6 +1,7 @@
 """Bins that are kept outside a histogram's dense storage until something reads that storage."""
 
 import math
+import weakref
 from typing import Any, NamedTuple
 
 import boost_histogram as bh
@@ -14,6 +15,8 @@ from livehist.outputs.nodes.axes import list_strides
 FIELD_COUNT_BY_CORE_TYPE = {bh._core.hist.any_double: 1, bh._core.hist.any_weight: 2}
 # This slot has the C++ histogram, or a `SparseStorage` that `materialize_storage` turns into one.
 CORE_SLOT = vars(bh.Histogram)["_hist"]
+# `Hist(histogram)` shares the C++ histogram, so growth must not replace it.
+SHARED_CORE_BY_ID = weakref.WeakValueDictionary[int, Any]()
 _MAX_DENSE_BIN_COUNT = 1024
 
 

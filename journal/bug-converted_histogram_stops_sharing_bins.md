@@ -1,0 +1,9 @@
+# `hist.Hist(h)` stopped sharing its bins after growth
+
+- **Found by:** an independent model that read the fast fills.
+- **Symptom:** After `g = hist.Hist(h)`, a fill with a new category reached only one of the two. With plain hist, both
+  have all entries.
+- **Cause:** A fast fill grows an axis by replacing the C++ histogram of the filled object.
+- **Fix:** The constructor records a shared C++ histogram, and the library itself adds categories to those.
+- **Cost:** Such a fill has the library's speed.
+- **Test:** `test_converted_histogram_shares_its_bins_after_growth`.
