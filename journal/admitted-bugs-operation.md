@@ -15,6 +15,3 @@ The earlier journal admits these. Each row says what became of it.
 | The AES-GCM framing of large payloads has had one review | No fault is known. It was not reviewed again. |
 | Workers under an unprivileged account were not tried | The isolation and limit tests pass under `nobody`. That run found one regression (bug-numba_directory_and_memfd_escape_limits.md). |
 | Runs on separate machines, and the sweep of 100,000 seeds, predate the last fixes | Still true. |
-
-One lead is untried: a closed memory file counts towards the memory limit until the next scan, so an analysis that replaces
-a large one by ordinary memory may be taken for oversized.

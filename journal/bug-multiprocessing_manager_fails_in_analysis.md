@@ -7,6 +7,8 @@
 **Cause.** multiprocessing creates its sockets under TMPDIR, which is deep inside the worker's state directory.
 
 **Fix.** The executor directs those sockets to its private /dev/shm. A worker without mount namespaces has no such
-directory, and still needs a short `state_directory`.
+directory. If TMPDIR is too long there, it is named through `/proc/self/cwd`, which holds for every start method while
+the analysis keeps its working directory. An abstract socket was rejected, since other users' executors could reach it.
 
-**Test.** `test_multiprocessing_can_create_its_sockets` in `tests/cluster/test_executor_limits.py`.
+**Test.** `test_multiprocessing_can_create_its_sockets` in `tests/cluster/test_executor_limits.py`, and
+`tests/unit/test_executor_memory_kinds.py`.

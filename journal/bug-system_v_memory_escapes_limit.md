@@ -1,13 +1,16 @@
-# Detached System V memory escapes the memory limit (open)
+# Detached System V memory escaped the memory limit
 
 **Found by** an independent model that tested the fixes of isolation and provisioning.
 
 **Symptom.** An analysis held 600 MiB in detached segments under a limit of 256 MiB.
 
-**Cause.** The worker measures mapped pages, /dev/shm and memory files. The executor's IPC namespace has no limit of
-its own.
+**Cause.** The worker measured only mapped pages, /dev/shm and memory files.
 
-**Fix.** None has been tried. Setting `kernel.shmall` in that namespace would bound the segments, though not their sum
-with other memory.
+**Fix.** The executor opens `/proc/sysvipc/shm`, which stays bound to its IPC namespace, and passes the descriptor to the
+worker. That adds the segments' pages at each check. `kernel.shmall` was rejected: it bounds the segments, but not their
+sum with other memory. An executor without its own namespace gets ENOSYS from `shmget`, since its segments would outlive it.
 
-**Test.** `tests/known_issues/scripts/system_v_memory_escapes_limit.py`, as an expected failure.
+**Cost.** A worker holds six descriptors per executor instead of five. System V shared memory is unavailable with
+`requirements=`, and on a worker without mount namespaces.
+
+**Test.** `test_detached_system_v_memory_counts`, and `tests/unit/test_executor_memory_kinds.py`.

@@ -1,5 +1,7 @@
 """An executor's limits and its end cover all its descendants, and every kind of file."""
 
+import ctypes
+import errno
 import functools
 import multiprocessing
 import os
@@ -54,6 +56,18 @@ def fill_memory_files(events):
     return 1
 
 
+def fill_detached_segments(segment_count, duration, events):
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.shmat.restype = ctypes.c_void_p
+    for _ in range(segment_count):
+        if (segment_id := libc.shmget(0, FILE_BYTES, 0o600)) < 0:
+            return {ctypes.get_errno()}
+        ctypes.memset(address := libc.shmat(segment_id, None, 0), 1, FILE_BYTES)
+        libc.shmdt(ctypes.c_void_p(address))
+    time.sleep(duration)
+    return {0}
+
+
 def start_descendant(prefix, duration, exits, events):
     subprocess.Popen([*prefix, "sleep", duration])
     time.sleep(1)
@@ -76,6 +90,14 @@ def test_memory_of_a_descendant_counts(cluster, kind):
 def test_memory_files_count_or_are_unavailable(cluster):
     with pytest.raises(livehist.LivehistError, match="not implemented" if os.geteuid() else "memory limit"):
         run_query(cluster, fill_memory_files)
+
+
+def test_detached_system_v_memory_counts(cluster):
+    if (result := run_query(cluster, fill_detached_segments, 2, 1)) == {errno.ENOSYS}:
+        pytest.skip("without a mount namespace, executors have no System V shared memory")
+    assert result == {0}
+    with pytest.raises(livehist.LivehistError, match="memory limit"):
+        run_query(cluster, fill_detached_segments, 16, 20)
 
 
 @pytest.mark.parametrize(("kind", "exits"), [("group", False), ("orphan", False), ("orphan", True)])

@@ -16,6 +16,7 @@ import pytest
 from livehist.model.queries import FailureKind
 from livehist.system.isolation import MOUNT_NAMESPACE
 from livehist.tasks import run_all
+from livehist.worker.executors.processes import DESCRIPTOR_COUNT
 from tests.unit.pool_fixtures import MEMORY_LIMIT_BYTES, start_node
 
 SCRATCH_LIMIT_BYTES = 8 << 20
@@ -207,7 +208,7 @@ def test_suspended_executors_of_the_largest_user_yield_to_the_total_limit(node, 
         return users
 
     if resource_name == "descriptors":
-        monkeypatch.setattr("resource.getrlimit", lambda _: (30, 30))
+        monkeypatch.setattr("resource.getrlimit", lambda _: (6 * DESCRIPTOR_COUNT,) * 2)
     else:
         monkeypatch.setattr(node.pool, "_total_scratch_bytes", 7 << 19)
     assert node.runner.run(list_remaining_users()) == ["bob", "alice", "alice"]

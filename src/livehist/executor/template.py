@@ -27,9 +27,10 @@ from livehist.system.channel import BlockingChannel
 from livehist.system.descendants import adopt_orphans, list_children, list_descendants, mark_descendants, read_mark
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
-from livehist.system.memory import collapse_into_huge_pages, fill_heap
+from livehist.system.memory import SEGMENT_TABLE_PATH, collapse_into_huge_pages, fill_heap
 
 _MAX_DESCRIPTOR_COUNT = 16
+_MAX_SOCKET_DIRECTORY_BYTES = 107 - len("/pymp-12345678/listener-12345678")  # The limit is that of AF_UNIX.
 _REAP_INTERVAL_SECONDS = 0.002
 _ORPHAN_INTERVAL_SECONDS = 0.1
 _REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor
@@ -177,6 +178,7 @@ class Template:
             assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)
+            self._send_segment_table(run_channel)
             Executor(
                 self._settings.node_name, assignment, status, read_channel, self._library_objects, self._log_descriptor
             ).serve_runs(run_channel)
@@ -201,14 +203,21 @@ class Template:
         _limit_resources(settings.memory_limit_bytes, settings.scratch_limit_bytes + log_bytes)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
         numba_cache.set_cache_directory(numba_directory)
+        configuration = vars(multiprocessing.current_process())["_config"]  # "tempdir" holds its sockets.
         if isolation.MOUNT_NAMESPACE in self._mechanisms or self._inherited_paths:
-            # Its sockets would be under TMPDIR, where their paths exceed the limit of 107 bytes.
-            vars(multiprocessing.current_process())["_config"]["tempdir"] = str(access_rules.SHARED_MEMORY_DIRECTORY)
+            configuration["tempdir"] = str(access_rules.SHARED_MEMORY_DIRECTORY)
+        elif len(os.fsencode(tempfile.tempdir)) > _MAX_SOCKET_DIRECTORY_BYTES:
+            # TMPDIR is a sibling of the analysis's working directory.
+            configuration["tempdir"] = f"/proc/self/cwd/../{protocol.TEMPORARY_DIRECTORY}"
 
     def _send_shared_memory_directory(self, channel: BlockingChannel) -> None:
         is_private = isolation.MOUNT_NAMESPACE in self._mechanisms or self._inherited_paths
         descriptors = [os.open(access_rules.SHARED_MEMORY_DIRECTORY, os.O_RDONLY)] if is_private else []
         socket.send_fds(channel.socket, [b"\0"], descriptors)
+
+    def _send_segment_table(self, channel: BlockingChannel) -> None:
+        is_private = isolation.MOUNT_NAMESPACE in self._mechanisms and os.path.exists(SEGMENT_TABLE_PATH)
+        socket.send_fds(channel.socket, [b"\0"], [os.open(SEGMENT_TABLE_PATH, os.O_RDONLY)] if is_private else [])
 
     def _kill_executor(self, pid: int, wait_seconds: float) -> int | None:
         # The kernel keeps the exit status of a process that is exiting already.

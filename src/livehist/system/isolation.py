@@ -52,7 +52,7 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
     if LANDLOCK in mechanisms:
         apply_landlock_rules(paths[Access.HIDDEN], paths[Access.READ_ONLY], paths[Access.WRITABLE] + DEVICES)
     with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
-        deny_system_calls()
+        deny_system_calls(has_ipc_namespace=MOUNT_NAMESPACE in mechanisms)
     _drop_capabilities()
     deny_tracing()
 

@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 from livehist.system.linux import HUGE_PAGE_BYTES, libc
 
+SEGMENT_TABLE_PATH = "/proc/sysvipc/shm"
+
 _MADV_COLLAPSE = 25
 _FILLED_BLOCK_BYTES, _MAX_FILLED_BLOCK_COUNT = 32 << 10, 1024
 _ANONYMOUS_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?$", re.MULTILINE)
@@ -104,6 +106,13 @@ def measure_private_bytes(pid: int) -> int:
     with suppress(OSError, ValueError):
         return _sum_fields(Path(f"/proc/{pid}/smaps_rollup"), "Private_Dirty:") << 10
     return 0
+
+
+def measure_segment_bytes(table_descriptor: int) -> int:
+    """Return the resident and swapped System V shared memory of the IPC namespace that opened `SEGMENT_TABLE_PATH`."""
+    with open(table_descriptor, "rb", 0, closefd=False) as file:
+        file.seek(0)
+        return sum(int(field) for line in file.read().splitlines()[1:] for field in line.split()[-2:])
 
 
 def list_pids_by_group() -> defaultdict[int, list[int]]:

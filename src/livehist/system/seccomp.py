@@ -25,12 +25,13 @@ class SystemCallNumbers(NamedTuple):
     mmap: int
     mremap: int
     memfd_create: int
+    shmget: int
     keyring_calls: tuple[int, ...]  # add_key, request_key and keyctl.
 
 
 _NUMBERS_BY_MACHINE = {
-    "x86_64": SystemCallNumbers(0xC000003E, 317, 9, 25, 319, (248, 249, 250)),
-    "aarch64": SystemCallNumbers(0xC00000B7, 277, 222, 216, 279, (217, 218, 219)),
+    "x86_64": SystemCallNumbers(0xC000003E, 317, 9, 25, 319, 29, (248, 249, 250)),
+    "aarch64": SystemCallNumbers(0xC00000B7, 277, 222, 216, 279, 194, (217, 218, 219)),
 }
 
 
@@ -54,14 +55,16 @@ def install_filter(body: list[Instruction]) -> None:
     call_libc("syscall", get_system_call_numbers().seccomp, _SET_MODE_FILTER, _FLAG_SPEC_ALLOW, program)
 
 
-def deny_system_calls() -> None:
+def deny_system_calls(has_ipc_namespace: bool) -> None:
     """Make the keyring calls fail as on a kernel without them, and all calls of other ABIs, whose numbers differ.
 
     Unless this is root, `memfd_create` fails too: only root can see, and so limit, the files of an untraceable process.
+    Without `has_ipc_namespace`, so does `shmget`, whose segments could not be attributed and would outlive the process.
     """
     numbers, deny = get_system_call_numbers(), [(RETURN, 0, 0, _RETURN_ERROR | errno.ENOSYS)]
     body = build_condition(ARCHITECTURE_OFFSET, JUMP_IF_EQUAL, numbers.audit_architecture, deny, is_negated=True)
     body += build_condition(NUMBER_OFFSET, JUMP_IF_ANY_BIT, _X32_BIT, deny)
-    for number in (*numbers.keyring_calls, *([numbers.memfd_create] if os.geteuid() else [])):
+    memory_calls = ([numbers.memfd_create] if os.geteuid() else []) + ([] if has_ipc_namespace else [numbers.shmget])
+    for number in (*numbers.keyring_calls, *memory_calls):
         body += build_condition(NUMBER_OFFSET, JUMP_IF_EQUAL, number, deny)
     install_filter(body)

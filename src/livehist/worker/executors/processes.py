@@ -22,11 +22,11 @@ from livehist.system.channel import AsyncChannel
 from livehist.system.descendants import list_descendants
 from livehist.system.disk_usage import measure_disk_usage, measure_memory_files
 from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
-from livehist.system.memory import ProcessMemory, measure_private_bytes, measure_process_memory
+from livehist.system.memory import ProcessMemory, measure_private_bytes, measure_process_memory, measure_segment_bytes
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
-DESCRIPTOR_COUNT = 5  # Those that the daemon holds for one executor.
+DESCRIPTOR_COUNT = 6  # Those that the daemon holds for one executor.
 _MAX_UNTRIMMED_BYTES = 8 << 20  # Trimming a smaller heap costs more page faults than it saves.
 _EXIT_POLL_SECONDS = 0.005
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
@@ -60,6 +60,8 @@ class ExecutorProcess:
         self._child_bytes = self._memory_file_bytes = 0
         self._cpu_seconds = self._contention_seconds = 0.0
         self._shared_memory_descriptor: int | None = None
+        self._segment_table_descriptor: int | None = None
+        self._child_pids: set[int] = set()
         self._status_descriptor = create_memory_file("livehist-status")
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
@@ -88,6 +90,7 @@ class ExecutorProcess:
             protocol.AssignCode(str(code_directory), str(self.scratch_directory), user, hash_secret)
         )
         self._shared_memory_descriptor = await self.channel.receive_descriptor()
+        self._segment_table_descriptor = await self.channel.receive_descriptor()
 
     def prepare_run(self, chunk_count: int) -> None:
         self.status.chunk_limit = chunk_count
@@ -114,6 +117,8 @@ class ExecutorProcess:
             if self._shared_memory_descriptor is not None:
                 usage = os.fstatvfs(self._shared_memory_descriptor)
                 file_bytes += (usage.f_blocks - usage.f_bfree) * usage.f_frsize
+            if self._segment_table_descriptor is not None:
+                file_bytes += measure_segment_bytes(self._segment_table_descriptor)
             shared_bytes = max(memory.shared_bytes, file_bytes)  # Files may be mapped too, so a sum could count twice.
             self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
         return self.memory_bytes
@@ -121,9 +126,15 @@ class ExecutorProcess:
     def scan_resources(self, pids_by_group: Mapping[int, list[int]]) -> None:
         """Measure the scratch directory and the child processes. This is slow, and may run in another thread."""
         if self._pid is not None and self.scratch_directory is not None and self.numba_directory is not None:
-            pids = {*pids_by_group.get(self._pid, ()), *list_descendants(self._pid)}
+            self._child_pids = pids = {*pids_by_group.get(self._pid, ()), *list_descendants(self._pid)}
             directories = self.scratch_directory, self.numba_directory
             self.scratch_bytes = sum(measure_disk_usage(directory, self._pid, *pids) for directory in directories)
+            self.scan_memory()
+
+    def scan_memory(self) -> None:
+        """Measure the memory files, and the children that `scan_resources` has found."""
+        if self._pid is not None:
+            pids = self._child_pids
             byte_counts = sum(map(measure_private_bytes, pids)), measure_memory_files(self._pid, *pids)
             self._child_bytes, self._memory_file_bytes = (0, 0) if self.is_killed else byte_counts
 
@@ -155,9 +166,10 @@ class ExecutorProcess:
         self.measure_cpu_seconds()
         self.is_killed, self._child_bytes, self._memory_file_bytes = True, 0, 0
         self._send_signal(signal.SIGKILL)
-        if self._shared_memory_descriptor is not None:
-            os.close(self._shared_memory_descriptor)
-            self._shared_memory_descriptor = None
+        for descriptor in (self._shared_memory_descriptor, self._segment_table_descriptor):
+            if descriptor is not None:
+                os.close(descriptor)
+        self._shared_memory_descriptor = self._segment_table_descriptor = None
 
     def _send_signal(self, signal_number: int) -> None:
         if self._pid is not None and not self._is_reaped and self._template.is_alive:

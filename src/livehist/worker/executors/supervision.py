@@ -65,6 +65,9 @@ class RunSupervisor:
         return result
 
     def measure_memory(self) -> int:
+        if (byte_count := self._executor.measure_memory()) <= self._settings.memory_limit_bytes:
+            return byte_count
+        self._executor.scan_memory()  # A child may have ended since the last scan, or a memory file may be closed.
         return self._executor.measure_memory()
 
     def terminate(self, termination: Termination) -> None:
