@@ -16,6 +16,7 @@ import numpy as np
 
 from livehist.errors import OutputError
 from livehist.model.user_classes import list_user_bases
+from livehist.outputs.instance_factories import attach_factories, detach_factories
 
 ClassName = tuple[str, str]  # Module and name. Shipping a class by value does not preserve its qualified name.
 
@@ -97,7 +98,7 @@ def get_state(instance: Any) -> tuple[Any, ...]:
         for name, member in vars(base).items():
             if isinstance(member, MemberDescriptorType) and hasattr(instance, name):
                 attributes[name] = getattr(instance, name)
-    return contents, attributes
+    return contents, detach_factories(attributes, type(instance))
 
 
 def restore_instance(value_class: type, contents: Any, attributes: Any, factory_name: str | None = None) -> Any:
@@ -109,7 +110,7 @@ def restore_instance(value_class: type, contents: Any, attributes: Any, factory_
     if contents is None and hasattr(instance, "__setstate__"):
         instance.__setstate__(attributes)
     else:
-        for name, value in attributes.items():
+        for name, value in attach_factories(attributes, instance).items():
             object.__setattr__(instance, name, value)
     return instance
 

@@ -1,5 +1,6 @@
 """A chunk without selected events merges with the others, in any order."""
 
+import copy
 import random
 from collections import defaultdict
 
@@ -102,12 +103,44 @@ class Numbering:
         return self
 
 
-def test_factory_that_depends_on_its_instance_is_not_frozen():
-    assert merge_randomly([Numbering("a"), Numbering("a")], random.Random(0)).to_user().counts[5] == 0
-    with pytest.raises(KeyError):
-        merge_randomly([Numbering("a"), Numbering("b")], random.Random(0)).to_user()
-
-
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="a factory that reads its instance cannot be sent as data")
 def test_own_addition_can_use_a_factory_that_depends_on_its_instance():
-    assert merge_randomly([Numbering("a"), Numbering("b")], random.Random(0)).to_user().counts == {0: 1, 1: 1}
+    total = merge_randomly(list(map(Numbering, "abcb")), random.Random(0)).to_user()
+    assert (total.indexes, total.counts, total.counts[5]) == ({"a": 0, "b": 1, "c": 2}, {0: 1, 1: 2, 2: 1, 5: 0}, 0)
+    assert [copy.deepcopy(total).indexes["d"], total.indexes["e"]] == [3, 3]
+
+
+def test_factory_that_depends_on_other_state_is_not_frozen():
+    def create_numbering(key):
+        numbering = Numbering(key)
+        numbering.indexes.default_factory = numbering.indexes.__len__
+        return numbering
+
+    with pytest.raises(KeyError):
+        merge_randomly(list(map(create_numbering, "ab")), random.Random(0)).to_user()
+
+
+class Booking:
+    def __init__(self, name):
+        self.booked_count, self.histograms = 0, {"signal": defaultdict(self.book_histogram)}
+        self.histograms["signal"][name].fill(1)
+
+    def book_histogram(self):
+        self.booked_names = [*self.histograms["signal"]]
+        self.booked_count += 1
+        return create_histogram()
+
+    def __add__(self, other):
+        total = copy.deepcopy(self)
+        for name, histogram in other.histograms["signal"].items():
+            total.histograms["signal"][name] += histogram
+        return total
+
+
+def test_method_that_is_a_factory_runs_only_for_missing_keys():
+    bookings = list(map(Booking, "aabca"))
+    outputs = merge_randomly(bookings, random.Random(0))
+    total = outputs.to_user()
+    assert [booking.booked_count for booking in bookings] == [1] * 5
+    assert (total.booked_count, total.booked_names) == (3, ["a", "b"])
+    assert {name: item.sum() for name, item in total.histograms["signal"].items()} == {"a": 3, "b": 1, "c": 1}
+    assert len(outputs.root.entries) == 3  # One group for each name.

@@ -1,4 +1,7 @@
-"""The default factories of an instance's dicts, which its own addition may need. Each travels as the value it gives."""
+"""The default factories of an instance's dicts, which its own addition may need.
+
+Each travels as the value that it gives, unless it is one of `instance_factories`.
+"""
 
 import base64
 from types import FunctionType, ModuleType
@@ -7,10 +10,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.outputs.conversion.known_classes import load_class
+from livehist.outputs.instance_factories import InstanceFactory
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.user_instances import is_histogram_class
 
 _PREFIX = "value:"
+_INSTANCE_PREFIX = "instance:"
 
 
 class ValueFactory(NamedTuple):
@@ -54,5 +59,14 @@ def encode_default(node: AnyNode) -> str:
     return _PREFIX + base64.b85encode(b"".join(Partial(outputs=outputs).encode())).decode()
 
 
+def get_factory_text(factory: Any) -> str | None:
+    """Invert `load_factory`. Return None for a factory that must be called to obtain its value."""
+    if isinstance(factory, InstanceFactory) and factory.instance is None:
+        return _INSTANCE_PREFIX + factory.digest
+    return factory.text if isinstance(factory, ValueFactory) else None
+
+
 def load_factory(text: str) -> Any:
+    if text.startswith(_INSTANCE_PREFIX):
+        return InstanceFactory(text.removeprefix(_INSTANCE_PREFIX))
     return ValueFactory(text) if text.startswith(_PREFIX) else load_class(text)

@@ -16,7 +16,7 @@ from livehist.model.user_classes import has_own_addition
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.column import Column
 from livehist.outputs.conversion.columns import convert_column
-from livehist.outputs.conversion.default_factories import ValueFactory, encode_default, is_constant_default
+from livehist.outputs.conversion.default_factories import encode_default, get_factory_text, is_constant_default
 from livehist.outputs.conversion.instance_groups import RANKS_KEY, SCALAR_CLASSES, SkeletonCodec, split_state
 from livehist.outputs.conversion.known_classes import get_class_name
 from livehist.outputs.conversion.library_items import restore_library_item, split_library_item
@@ -243,9 +243,9 @@ def _convert_instance(instance: Any, rank: int, depth: int) -> DictNode:
 
 
 def _convert_factory(factory: Any, depth: int) -> str:
-    """Return "" unless `factory` always gives the same supported value."""
-    if factory is None or isinstance(factory, ValueFactory):
-        return "" if factory is None else factory.text
+    """Return "" unless `factory` is code of its instance's class, or always gives the same supported value."""
+    if (text := get_factory_text(factory)) or factory is None:
+        return text or ""
     try:
         if not is_constant_default(factory, value := factory()):
             return ""
