@@ -52,6 +52,16 @@ def describe_chunk(events):
     return {"chunks": {(*map(events.metadata.get, keys), int(ak.sum(events.x)))}}
 
 
+def test_entries_apply_to_work_items_and_to_every_run(storage, client):
+    entries = iter([livehist.EventRange("dy", "nano.root", 10, 30)])
+    runner = livehist.coffea.Runner(client, BaseSchema, chunksize=350, entries=entries)
+    fileset = build_fileset(storage / "eos/cms/store/nano.root")
+    items = list(runner.preprocess(fileset))
+    assert [runner(source, lambda events: len(events)) for source in (fileset, items)] == [20, 20]
+    with pytest.raises(InvalidRequestError, match="entries cannot be combined with work items"):
+        runner(items[:1], len)
+
+
 def test_files_keep_the_paths_of_the_fileset(storage, client):
     (storage / "link").symlink_to(storage / "fnal/ext")
     runner, reference = create_runners(client)

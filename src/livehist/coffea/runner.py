@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import warnings
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Callable, Generator, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
 from coffea import processor
@@ -71,7 +71,11 @@ class Runner:
         self.savemetrics = savemetrics
         self.use_result_type = use_result_type
         self.align_clusters = align_clusters
-        self._query_options = {name: value for name, value in options.items() if name not in IGNORED_OPTIONS}
+        self._query_options = {
+            name: list(value) if isinstance(value, Iterator) else value  # Every run needs its items.
+            for name, value in options.items()
+            if name not in IGNORED_OPTIONS
+        }
 
     def __call__(self, fileset: Any, processor_instance: Any, **options: Any) -> Any:
         """Return the output, or (output, metrics) with `savemetrics`. `options` are those of `run`."""
@@ -194,7 +198,13 @@ class Runner:
             )
             options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
             if inputs.work_items is not None:
-                options["entries"] = inputs.align_chunks(inputs.work_items)
+                if (ranges := inputs.align_chunks(inputs.work_items)) is not None:
+                    if options.get("entries") is not None:
+                        raise InvalidRequestError(
+                            "entries cannot be combined with work items that cover only a part of their files; "
+                            "pass the fileset, or all work items"
+                        )
+                    options["entries"] = ranges
             elif aligns_chunks:
                 inputs.align_chunks(self._split_datasets(inputs))
             if inputs.work_items is None and self.maxchunks is not None:
