@@ -1,13 +1,16 @@
-"""One etcd member's database or log is corrupt, in a way that etcd itself does not report."""
+"""An etcd member's database or log is corrupt, in a way that etcd itself does not report."""
 
 import asyncio
 
 import pytest
 
 from livehist.errors import NotLeaderError, UnavailableError
+from livehist.storage.etcd import member as etcd_member
 from livehist.storage.etcd.consistency import MemberStore
+from livehist.storage.etcd.leadership import transfer_leadership
 from livehist.storage.metadata.election import Election
 from livehist.storage.metadata.fenced import FENCE_KEY
+from livehist.storage.metadata.record_checksum import CHECKSUM_KEY, CheckedRecords
 from tests.cluster.etcd_cluster import EtcdCluster, wait_until
 from tests.cluster.test_etcd import ADMISSION_WAIT_SECONDS, run_in_event_loop
 
@@ -41,6 +44,46 @@ async def test_member_with_a_corrupt_database_is_replaced(tmp_path, old, new):
 
         assert await wait_until(get_new_member_ids) | {"c": member_ids["c"]} == member_ids
         await cluster.check_saved_entries("abc")
+
+
+@run_in_event_loop
+async def test_two_corrupt_members_are_replaced_while_the_third_leads(tmp_path, monkeypatch):
+    compare_members, replace_member = etcd_member.is_member_corrupt, etcd_member.replace_with_learner
+    is_prepared, leaders = asyncio.Event(), []
+
+    async def compare_once_prepared(*arguments):
+        await is_prepared.wait()
+        return await compare_members(*arguments)
+
+    async def record_leader(gateway, peer_url):
+        leaders.append((await cluster.gateways["c"].call("maintenance/status", {})).get("leader"))
+        return await replace_member(gateway, peer_url)
+
+    async def are_replaced():
+        new_ids = await cluster.wait_for_voters("abc")
+        return [name for name in "abc" if new_ids[name] != member_ids[name]] == ["a", "b"]
+
+    async def move_leadership():
+        await transfer_leadership(cluster.gateways["b"], list(cluster.gateways.values()))
+        return True
+
+    monkeypatch.setattr(etcd_member, "is_member_corrupt", compare_once_prepared)
+    monkeypatch.setattr(etcd_member, "replace_with_learner", record_leader)
+    async with EtcdCluster(tmp_path) as cluster:
+        member_ids = await cluster.bootstrap_members()
+        entries = {"intact-key": b"intact-value"}
+        entries[CHECKSUM_KEY] = CheckedRecords(dict(cluster.saved_entries)).encode_checksum(entries)
+        await wait_until(lambda: cluster.store.transact({}, entries))
+        cluster.saved_entries |= entries
+        for name in "ab":
+            await corrupt_database(cluster, name, b"intact-value", b"intact-walue")
+            cluster.start_members(name)
+            await cluster.wait_for_voters("abc")
+        await wait_until(move_leadership)
+        is_prepared.set()
+        await wait_until(are_replaced)
+        await cluster.check_saved_entries("abc")
+        assert leaders[0] == member_ids["c"]
 
 
 @run_in_event_loop

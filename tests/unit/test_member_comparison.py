@@ -4,6 +4,7 @@ import pytest
 
 from livehist.errors import UnavailableError
 from livehist.storage.etcd import consistency
+from livehist.storage.etcd.process import EtcdPeer
 from livehist.storage.metadata.record_checksum import CHECKSUM_KEY, CheckedRecords
 
 
@@ -20,15 +21,17 @@ CORRUPT = 1000, INTACT[1] | {"key": b"nex"}
     [
         ([INTACT, INTACT, INTACT], ""),
         ([INTACT, CORRUPT, INTACT], "b"),
-        ([INTACT, CORRUPT, CORRUPT], ""),
+        ([INTACT, CORRUPT, CORRUPT], "b from a"),
+        ([CORRUPT, INTACT, CORRUPT], "a from b"),
+        ([CORRUPT, CORRUPT, (1000, OLD[1])], ""),
         ([CORRUPT, CORRUPT, CORRUPT], ""),
         ([INTACT, INTACT, OLD], "c"),
     ],
 )
-def test_member_rejoins_only_if_both_peers_are_intact(monkeypatch, members, expected):
+def test_one_member_at_a_time_rejoins_from_intact_records(monkeypatch, members, expected):
     class ScriptedStore:
         def __init__(self, endpoints, ssl_context):
-            self.revision, self.entries = members["abc".index(endpoints[0])]
+            self.revision, self.entries = members["abc".index(endpoints[0][0])]
 
         async def read_revision(self):
             return self.revision
@@ -41,11 +44,16 @@ def test_member_rejoins_only_if_both_peers_are_intact(monkeypatch, members, expe
         async def close(self):
             pass
 
+    async def move_leadership(peer):
+        leaders.append(f" from {peer.name}")
+
     def is_replaced(name):
+        member, *peers = (EtcdPeer(item, item, 1, 2) for item in name + "abc".replace(name, ""))
         try:
-            return asyncio.run(consistency.is_member_corrupt(name, list("abc".replace(name, "")), None))
+            return asyncio.run(consistency.is_member_corrupt(member, peers, None, move_leadership))
         except UnavailableError:
             return False
 
     monkeypatch.setattr(consistency, "MemberStore", ScriptedStore)
-    assert "".join(filter(is_replaced, "abc")) == expected
+    leaders = []
+    assert "".join([*filter(is_replaced, "abc"), *leaders]) == expected

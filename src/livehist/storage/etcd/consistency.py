@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import logging
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from livehist.errors import ProtocolError, UnavailableError
+from livehist.storage.etcd.process import EtcdPeer
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, decode_entries
-from livehist.storage.metadata.record_checksum import CheckedRecords
+from livehist.storage.metadata.fenced import FENCE_KEY
+from livehist.storage.metadata.record_checksum import CHECKSUM_KEY, CheckedRecords
 from livehist.tasks import cancel_tasks, run_all
 
 logger = logging.getLogger(__name__)
@@ -45,12 +47,26 @@ def _is_intact(entries: dict[str, bytes]) -> bool:
     return False
 
 
-async def is_member_corrupt(endpoint: str, peer_endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> bool:
-    """Return whether the member at `endpoint` should be replaced from its peers. Needs all three members.
+async def has_intact_records(member: EtcdPeer, ssl_context: ssl.SSLContext | None) -> bool:
+    store = MemberStore([member.endpoint], ssl_context)
+    try:
+        return _is_intact(await store.get_prefix(""))
+    finally:
+        await store.close()
 
-    A snapshot can spread a corruption to a second member, so a majority counts only if it matches its checksum.
+
+async def is_member_corrupt(
+    member: EtcdPeer,
+    peer_members: Sequence[EtcdPeer],
+    ssl_context: ssl.SSLContext | None,
+    move_leadership: Callable[[EtcdPeer], Awaitable[None]],
+) -> bool:
+    """Return whether `member` should be replaced from its peers. Needs all three members, so none is a learner.
+
+    A snapshot can spread a corruption to a second member, so a majority counts only if it matches its checksum. Of two
+    corrupt members, that with the lower name goes first, once the third leads and so would send its snapshot.
     """
-    local, *peers = stores = [MemberStore([member], ssl_context) for member in (endpoint, *peer_endpoints)]
+    local, *peers = stores = [MemberStore([item.endpoint], ssl_context) for item in (member, *peer_members)]
     try:
         revision = min(await run_all(peer.read_revision() for peer in peers))
         # Only a member that has rejected the others' transactions can be behind now.
@@ -65,6 +81,13 @@ async def is_member_corrupt(endpoint: str, peer_endpoints: Sequence[str], ssl_co
             await store.close()
     if all(map(_is_intact, peer_entries)):
         return not is_intact or peer_entries[0] == peer_entries[1]
-    if not is_intact:  # A rejoin could copy the peer's corruption, and two at once would end the quorum.
-        logger.error("the databases of the etcd member at %s and of a peer are both corrupt", endpoint)
-    return False
+    if is_intact:
+        return False
+    logger.error("the databases of etcd member %s and of a peer are both corrupt", member.name)
+    for source, entries, other in zip(peer_members, peer_entries, reversed(peer_members), strict=True):
+        # A member that has rejected transactions matches an old checksum.
+        is_current = all(entries.get(key) == local_entries.get(key) for key in (FENCE_KEY, CHECKSUM_KEY))
+        if _is_intact(entries) and is_current and member.name < other.name:
+            await move_leadership(source)
+            return True
+    raise UnavailableError(f"etcd member {member.name} waits until a peer has been replaced")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import shutil
 from collections import Counter
@@ -12,8 +13,8 @@ from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
-from livehist.storage.etcd.consistency import MemberStore, is_member_corrupt
-from livehist.storage.etcd.leadership import colocate_leaders
+from livehist.storage.etcd.consistency import MemberStore, has_intact_records, is_member_corrupt
+from livehist.storage.etcd.leadership import colocate_leaders, transfer_leadership
 from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, has_zeroed_sector, read_log_position
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
@@ -101,9 +102,12 @@ class EtcdMember:
             with contextlib.suppress(OSError):  # repeated by the supervisor
                 await self._reconcile_phase()
             await self._inspect_log()
+            check_records = functools.partial(has_intact_records, self._member, self._client_context)
             await run_with_background(
                 self._supervise_process(),
-                colocate_leaders(self._member.name, self._store, self._local_gateway, self._peer_gateways),
+                colocate_leaders(
+                    self._member.name, self._store, self._local_gateway, self._peer_gateways, check_records
+                ),
                 *(send_announcements(gateway, self._build_announcement) for gateway in self._peer_gateways),
             )
         finally:
@@ -170,7 +174,7 @@ class EtcdMember:
     async def _prepare_start(self) -> list[str]:
         """Wait until it is safe to start etcd, and return its arguments."""
         cluster = self._members
-        is_forced = (self._directory / FORCE_FILE_NAME).exists() and self._has_log()
+        is_forced = (self._directory / FORCE_FILE_NAME).exists() and self._has_log() and await self._confirm_force()
         if is_forced:
             logger.warning("etcd member %s removes all other members, as %s exists", self._member.name, FORCE_FILE_NAME)
             await asyncio.to_thread(commit_logged_entries, self._configuration.data_directory)
@@ -187,6 +191,19 @@ class EtcdMember:
                 cluster = await self._join_as_learner()
         is_new_cluster = self._state_file.state.phase is Phase.BOOTSTRAPPING
         return self._configuration.build_arguments(cluster, is_new_cluster=is_new_cluster, is_forced=is_forced)
+
+    async def _confirm_force(self) -> bool:
+        """Withdraw the request if a peer has its data, and so perhaps later commits. A backup may have had the file."""
+        peer_names, deadline = {peer.name for peer in self._peers}, get_time() + _RUNNING_PEERS_TIMEOUT_SECONDS
+        async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
+            while len(peers := get_announcements()) < len(peer_names) and get_time() < deadline:
+                await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+        if names := [peer.state.name for peer in peers if peer.state.phase is Phase.VOTER]:
+            logger.error(
+                "deleting %s without effect, since the etcd members %s have their data", FORCE_FILE_NAME, names
+            )
+            (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
+        return not names
 
     async def _validate_disk(self, timeout: float | None) -> bool:
         """Return whether the peers have a quorum. If so, mark the disk as stale or as safe to vote with.
@@ -299,16 +316,20 @@ class EtcdMember:
 
     async def _compare_databases(self) -> None:
         """Make this member rejoin once its peers show that its database is corrupt."""
-        delay, peer_endpoints = _MONITOR_INTERVAL_SECONDS, [peer.endpoint for peer in self._peers]
+        delay = _MONITOR_INTERVAL_SECONDS
         while True:
             await asyncio.sleep(delay)
             try:
-                if await is_member_corrupt(self._member.endpoint, peer_endpoints, self._client_context):
+                if await is_member_corrupt(self._member, self._peers, self._client_context, self._move_leadership):
                     logger.error("the database of etcd member %s is corrupt", self._member.name)
                     return await self._state_file.update_state(phase=Phase.STALE)
                 delay = _COMPARISON_INTERVAL_SECONDS
-            except OSError:  # A member is down or still starting.
+            except OSError:  # A member is down, still starting, or to be replaced first.
                 delay = min(2 * delay, _COMPARISON_INTERVAL_SECONDS)
+
+    async def _move_leadership(self, peer: EtcdPeer) -> None:
+        target = self._peer_gateways[self._peers.index(peer)]
+        await transfer_leadership(target, [self._local_gateway, *self._peer_gateways])
 
     async def _reset_crash_count(self) -> None:
         await asyncio.sleep(_MIN_HEALTHY_UPTIME_SECONDS)
@@ -346,6 +367,8 @@ class EtcdMember:
                 if has_alarm or int(status["dbSize"]) >= quota_bytes:
                     await reclaim_space(self._local_gateway, status, quota_bytes)
                 await self._increment_counter(int(status["raftAppliedIndex"]))
+                for name in (FORCE_FILE_NAME, CURRENT_DISK_FILE_NAME):  # Neither may apply to a later fault.
+                    (self._directory / name).unlink(missing_ok=True)
             except OSError as error:
                 self._log_problem(error)
         if process.returncode is None:
