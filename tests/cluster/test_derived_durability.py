@@ -219,5 +219,38 @@ def test_copy_from_a_node_that_has_lost_its_indexes_is_verified_and_read(data_di
         shutil.rmtree(worker.state_directory / "derived")
         shutil.rmtree(cluster.get_node("submaster-site").state_directory / "derived/submaster-site/indexes")
         cluster.restart_node(worker.name)
-        wait_until(lambda: not any(worker.name in problem for problem in client.verify_dataset("skim")))
+        wait_until(lambda: not client.verify_dataset("skim"))
         assert read_ids(client, "skim") == IDS
+
+
+def test_verification_of_a_copy_without_its_index_depends_only_on_its_content(data_directory):
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        [file] = client.list_files("skim")
+        paths = [get_path(cluster, root, file) for root in file.replicas]
+        for is_corrupt in (False, True):
+            for root in file.replicas:
+                name = root.removeprefix("derived@")
+                shutil.rmtree(cluster.get_node(name).state_directory / "derived" / name / "indexes")
+            for path in paths if is_corrupt else ():
+                path.write_bytes(bytes(file.size))
+            assert len(client.verify_dataset("skim")) == 2 * is_corrupt
+
+
+def test_lost_manifest_stops_no_other_repair_and_only_the_drains_of_its_nodes(data_directory):
+    def write_skims(events):
+        return {name: livehist.Snapshot({"id": events.id}, name) for name in ("lost", "intact")}
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=2) as cluster:
+        (client := cluster.connect()).submit(write_skims, "0.root").result(120)
+        [lost_file], [intact_file] = map(client.list_files, ("lost", "intact"))
+        blob = next(info.manifest_blob for info in client.list_datasets() if info.name == "lost")
+        cluster.kill_node("master-0")
+        (cluster.get_node("master-0").state_directory / "blobs" / blob).unlink()
+        (repaired_path := get_path(cluster, intact_file.replicas[0], intact_file)).unlink()
+        cluster.restart_node("master-0")
+        wait_until(repaired_path.exists)
+        roots = {f"derived@{node.name}" for node in cluster.nodes if node.role != "master"}
+        [unused_root] = roots.difference(lost_file.replicas, intact_file.replicas)
+        client.drain_node(unused_root.removeprefix("derived@"))
+        assert all(get_path(cluster, root, lost_file).exists() for root in lost_file.replicas)

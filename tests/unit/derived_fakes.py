@@ -33,7 +33,7 @@ class FakeStores:
     """A root's first letter is its site. `disks` has, by root, whether the copy of each name is intact.
 
     Repairs that copy files wait while `delays_repairs`, and the tasks of publications while `delays_attempts`.
-    With `has_reader`, the manifest is that of a running query.
+    With `has_reader`, the manifest is that of a running query. `error` is that of an unreadable manifest.
     """
 
     def __init__(self, roots):
@@ -43,7 +43,7 @@ class FakeStores:
         self.manifest_files, self.saved_files, self.is_running = [], [], False
         self.delays_repairs = self.delays_attempts = self.has_reader = False
         self.delayed_commands, self.recomputed_ranks = [], []
-        self.is_draining_by_root = {}
+        self.is_draining_by_root, self.error = {}, ""
         self.now, self.restart_count = 0.0, 0
         self.attach_nodes(*roots.split())
 
@@ -105,7 +105,7 @@ class FakeStores:
             case TakeInventory(query_id, references, roots):
                 roots = roots.union(*(file.replicas for file in self.saved_files + self.manifest_files))
                 listings = {root: set(self.disks[root]) if root in self.nodes else None for root in sorted(roots)}
-                inventory = Inventory(references, self.manifest_files, self.saved_files, listings)
+                inventory = Inventory(references, self.manifest_files, self.saved_files, listings, error=self.error)
                 self.machine.receive_inventory(query_id, inventory, self.now)
             case RepairFiles(query_id):
                 self.machine.finish_repair(query_id, self._repair_files(command), self.now)

@@ -128,6 +128,19 @@ def test_drain_reports_a_full_disk_and_continues_once_there_is_space():
     assert not stores.machine.is_needed("a0")
 
 
+@pytest.mark.parametrize("is_attached", [True, False])
+def test_drain_reports_an_unreadable_manifest_unless_the_node_lists_none_of_its_files(is_attached):
+    stores = FakeStores("a0 a1 a2 a3")
+    name, stores.error = stores.write_file("a0 a1").name, "no master has the blob"
+    if not is_attached:
+        stores.detach_nodes("a0")
+    stores.machine.set_draining_roots(frozenset({"a0", "a2"}), stores.now)
+    stores.advance(30)
+    assert stores.error in stores.machine.find_drain_error("a0")
+    assert not stores.machine.is_needed("a2")
+    assert stores.list_intact_roots(name) == ["a0", "a1"]
+
+
 def test_drain_does_not_wait_for_a_file_that_its_node_has_lost():
     stores = FakeStores("a0 a1 a2")
     stores.add_published_file("a0 a1")

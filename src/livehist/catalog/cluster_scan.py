@@ -219,7 +219,8 @@ class ClusterScan:
                 files_by_root[root].append((name, file.tree))
         problems = await self._locate_roots(files_by_root.keys() - {EXTERNAL_ROOT}, require_all_sites=False)
         listings = await self._list_files([], [root for root in files_by_root if root in self._site_by_root])
-        return problems, await self._describe_files(files_by_root, listings, depth, url_cache)
+        derived_files = {(file.name, file.tree): file for file in files if any(map(is_derived_root, file.replicas))}
+        return problems, await self._describe_files(files_by_root, listings, depth, url_cache, derived_files)
 
     async def _locate_roots(self, required_roots: Collection[str], require_all_sites: bool) -> list[str]:
         """Assign each storage root to a site. Return a message for each site and root that stays unreachable."""
@@ -375,11 +376,16 @@ class ClusterScan:
         return {root: listing for payload in payloads for root, listing in decode(payload, dict[str, Listing]).items()}
 
     async def _describe_files(
-        self, files: FilesByRoot, listings: Mapping[str, Listing], depth: ScanDepth, url_cache: UrlCache | None = None
+        self,
+        files: FilesByRoot,
+        listings: Mapping[str, Listing],
+        depth: ScanDepth,
+        url_cache: UrlCache | None = None,
+        derived_files: Mapping[tuple[str, str], FileRecord] | None = None,
     ) -> dict[str, Descriptions]:
         """Describe `files` under the roots of `listings`, in batches."""
         descriptions = {root: Descriptions() for root in listings}
-        known_files = url_cache.known_files if url_cache else {}
+        known_files = {**(url_cache.known_files if url_cache else {}), **(derived_files or {})}
         self.total_count += sum(len(files[root]) for root in listings)
 
         def choose_batch_size(root: str) -> int:

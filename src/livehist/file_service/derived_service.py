@@ -4,10 +4,8 @@ import itertools
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
-from msgspec.structs import replace
-
 from livehist.errors import ReadError, UnavailableError
-from livehist.events.index.file_index import FileIndex, IndexBuilder
+from livehist.events.index.file_index import FileIndex, build_empty_index
 from livehist.events.index.store import decode_record
 from livehist.file_service.derived_store import DerivedStore
 from livehist.file_service.remote import read_remote_index, read_remote_ranges
@@ -91,9 +89,7 @@ class DerivedService:
     async def _copy_file(self, file: FileRecord, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file
         encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
-        # An upgrade may have outdated the index. Executors ignore an empty one, and build their own.
-        empty_index = replace(IndexBuilder().build_index(b"", tree=""), cluster_boundaries=file.cluster_boundaries)
-        index = decode_record(encoded_index, FileIndex) or empty_index
+        index = decode_record(encoded_index, FileIndex) or build_empty_index(file.cluster_boundaries)
         upload = self._store.create_upload(user)
         for byte_range in split_blocks(file.size):
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))

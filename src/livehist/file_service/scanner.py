@@ -20,7 +20,7 @@ from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
 from livehist.events.files import scan_file
 from livehist.events.identity import has_content_revision, is_hash_revision
-from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex
+from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
 from livehist.events.index.store import IndexStore, decode_record, encode_record
 from livehist.events.listing import join_location
 from livehist.events.sources import REGISTRATION_DEPTHS, BuildIndex
@@ -28,6 +28,7 @@ from livehist.file_service.matching import match_patterns
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.derived import is_derived_root
+from livehist.model.files import FileRecord
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
@@ -51,14 +52,16 @@ def _describe_url(task: DescribeTask) -> TaskResult:
     )
 
 
-def _reuse_stored_index(store: IndexStore) -> BuildIndex:
+def _reuse_stored_index(store: IndexStore, known_file: FileRecord | None) -> BuildIndex:
     """A derived file comes from user code, so only executors may parse it."""
     stored = store.load()
 
-    def get_index(_read_ranges: object, _size: int, _fingerprint: bytes) -> FileIndex:
-        if stored is None or (index := decode_record(stored.index, FileIndex)) is None:
+    def get_index(_read_ranges: object, _size: int, fingerprint: bytes) -> FileIndex:
+        if stored is not None and (index := decode_record(stored.index, FileIndex)) is not None:
+            return index
+        if known_file is None:
             raise ReadError("it has changed, or its stored index is lost or outdated")
-        return index
+        return build_empty_index(known_file.cluster_boundaries, fingerprint)
 
     return get_index
 
@@ -69,7 +72,7 @@ def _describe_file(task: DescribeTask) -> TaskResult:
         return _describe_url(task)
     index_directory, indexer = task.root.index_directory, None
     if is_derived_root(task.root.name):
-        indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory))
+        indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory), task.known_file)
     return TaskResult(file=scan_file(location, task.name, task.tree, index_directory, task.depth, indexer)[0])
 
 

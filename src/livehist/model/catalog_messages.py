@@ -50,7 +50,10 @@ class Listing(Struct):
 
 
 class FileRequest(NamedTuple):
-    """`known_file` is an earlier record of a URL, which remains valid while the URL has that record's stamp."""
+    """`known_file` is an earlier record of a URL, which remains valid while the URL has that record's stamp.
+
+    For a derived file, it has the entry count, which only an executor may read from the file.
+    """
 
     name: str
     tree: str

@@ -241,3 +241,10 @@ class IndexBuilder:
             entry_order=self.entry_order,
             type_revision=TYPE_REVISION,
         )
+
+
+def build_empty_index(cluster_boundaries: tuple[int, ...], fingerprint: bytes = b"") -> FileIndex:
+    """Return the substitute for a derived file's lost or outdated index. Executors ignore it, and build their own."""
+    return msgspec.structs.replace(
+        IndexBuilder().build_index(fingerprint, tree=""), cluster_boundaries=cluster_boundaries
+    )

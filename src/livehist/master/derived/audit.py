@@ -26,7 +26,8 @@ class References(NamedTuple):
 class Inventory(NamedTuple):
     """The files of `references`, and the listings of the stores, taken afterwards. None means that a listing failed.
 
-    With `has_record`, the leader knows the query or one of its data sets.
+    With `has_record`, the leader knows the query or one of its data sets. With an `error`, the files of an unreadable
+    manifest are absent from `manifest_files`.
     """
 
     references: References
@@ -34,6 +35,7 @@ class Inventory(NamedTuple):
     saved_files: list[FileRecord]
     names_by_root: dict[str, set[str] | None]
     has_record: bool = False
+    error: str = ""
 
 
 class Copy(NamedTuple):

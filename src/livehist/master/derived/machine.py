@@ -240,7 +240,7 @@ class DerivedMachine:
             file.name for file in audit.files if not self._has_job(parse_job_tag(file.name), False)
         )
         surplus = {}
-        if inventory.references == files.references and not files.references.is_running:
+        if inventory.references == files.references and not files.references.is_running and not inventory.error:
             surplus = self._take_surplus(query_id, audit)
         if publication := self._publications.get(query_id):  # No repair lies between the listings and its decision.
             publication.receive_audit(audit, audit.find_moved_files(), self.placement.get_change_time, now)
@@ -322,11 +322,15 @@ class DerivedMachine:
         self._closed_roots = roots
 
     def _list_dependents(self, root: str) -> dict[str, QueryFiles]:
-        """Return the queries that need a copy on `root`, or whose copies there have not been audited."""
+        """Return the queries that need a copy on `root`, or whose copies there have not been audited.
+
+        If the references are unreadable, only the node's own digests can show that it has no copy.
+        """
         return {
             query_id: files
             for query_id, files in self._files_by_query.items()
-            if not files.is_audited
+            if (not files.is_audited and not (files.error and root in self.placement.nodes))
+            or (not files.is_audited and root in files.digests_by_root)
             or root in files.held_names_by_root
             or root in files.outdated_roots
             or (root in self.placement.nodes and root in files.unsaved_roots)

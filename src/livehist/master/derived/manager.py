@@ -185,14 +185,17 @@ class DerivedManager:
         (query_id, references, _), errors = command, list[str]()
         with _log_failure(f"load the derived files of query {query_id}", errors):
             saved_files = await self._references.load_saved_files(query_id, references)
-            manifest_files = await self._references.load_manifest_files(query_id, references)
+            manifest_files = []
+            for blob in sorted(references.manifest_blobs):
+                with _log_failure(f"load a manifest with derived files of query {query_id}", errors):
+                    manifest_files += await self._references.load_manifest_files(query_id, blob)
             roots = sorted(command.roots.union(*(file.replicas for file in saved_files + manifest_files)))
             listings = await run_all(self._list_files(root, query_id) for root in roots)
             await self._store.confirm_leadership()
             names_by_root = dict(zip(roots, listings, strict=True))
             has_record = references != References() or self._references.has_query(query_id)
-            return Inventory(references, manifest_files, saved_files, names_by_root, has_record)
-        return errors[0]
+            return Inventory(references, manifest_files, saved_files, names_by_root, has_record, next(iter(errors), ""))
+        return errors[-1]
 
     async def _list_files(self, root: str, query_id: str) -> set[str] | None:
         with _log_failure(f"list the files of {root}"):

@@ -61,7 +61,7 @@ class QueryFiles:
 
     def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
         """`error` is empty afterwards unless the audit must be repeated."""
-        self.audit, self.new_files, self.is_audited = None, None, True
+        self.audit, self.new_files, self.is_audited = None, None, not audit.inventory.error
         self._record_outcome(audit, outcome, placement)
         self._record_replicas(audit, placement)
         self.error = next(iter(outcome.errors + self._list_obstacles(audit, placement)), "")
@@ -114,7 +114,8 @@ class QueryFiles:
     def _list_obstacles(self, audit: Audit, placement: Placement) -> list[str]:
         """Return the reasons, other than failed calls, for which the audit must be repeated."""
         silent_roots = [root for root in placement.nodes if self.digests_by_root.get(root, 0) is None]
-        obstacles = [f"{root} has not listed its files" for root in silent_roots]
+        obstacles = [audit.inventory.error] if audit.inventory.error else []
+        obstacles += [f"{root} has not listed its files" for root in silent_roots]
         for root in sorted(placement.draining_roots & self.held_names_by_root.keys()):
             name = self.held_names_by_root[root]
             reason = "has not been replaced" if audit.list_holders(name) else "has no intact, reachable source"

@@ -62,10 +62,8 @@ class ReferenceIndex:
                 query.unload()
         return list_part_files(total.derived)
 
-    async def load_manifest_files(self, query_id: str, references: References) -> list[FileRecord]:
-        files = []
-        for blob in sorted(references.manifest_blobs):
-            files += list_with_friends((await self._catalog.get_manifest(blob)).files)
+    async def load_manifest_files(self, query_id: str, blob: str) -> list[FileRecord]:
+        files = list_with_friends((await self._catalog.get_manifest(blob)).files)
         return [file for file in files if parse_query_id(file.name) == query_id]
 
     async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName, restarts_jobs: bool) -> None:
