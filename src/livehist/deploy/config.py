@@ -87,6 +87,10 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
     def get_listen_address(self) -> str:
         return self.listen_address or self.address
 
+    def list_private_paths(self) -> list[str]:
+        """Return the paths that the analyses of other nodes must not read."""
+        return [self.state_directory, *([self.tls.key_file] if self.tls else [])]
+
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         self.state_directory = resolve(self.state_directory)
         self.package_index = self.package_index and resolve(self.package_index)
@@ -123,6 +127,10 @@ class MasterConfig(NodeConfig, kw_only=True, tag="master"):
         if self.etcd is not None and self.name not in [member.name for member in self.etcd.members]:
             raise InvalidRequestError(f"etcd.members must include this master's name {self.name!r}")
 
+    def list_private_paths(self) -> list[str]:
+        etcd = self.etcd or self.external_etcd
+        return [*super().list_private_paths(), *([etcd.tls.key_file] if etcd else [])]
+
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)
         if etcd := self.etcd or self.external_etcd:
@@ -138,6 +146,10 @@ class SiteNodeConfig(NodeConfig, kw_only=True):
     def __post_init__(self) -> None:
         super().__post_init__()
         check_unique("storage_roots", [root.name for root in self.storage_roots])
+
+    def list_private_paths(self) -> list[str]:
+        derived_paths = [os.path.join(self.derived_directory, self.name)] if self.derived_directory else []
+        return [*super().list_private_paths(), *derived_paths]
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)

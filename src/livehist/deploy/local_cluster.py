@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, Self, get_args
 
 from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import read_settings
-from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, resolve_location
+from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, SiteNodeConfig, resolve_location
 from livehist.deploy.config_directory import ConfigDirectory
 from livehist.deploy.files import lock_state_directory
 from livehist.deploy.local_plan import LocalPlanner
@@ -219,6 +219,13 @@ class LocalCluster:
             if key == "hidden_paths":  # The planner has listed the cluster's own secrets there.
                 value = [*getattr(config, key), *_list_paths(value)]
             setattr(config, key, value)
+        if isinstance(config, SiteNodeConfig):
+            config.hidden_paths = config.hidden_paths + [
+                os.fspath(path)
+                for settings in self._node_settings.values()
+                for path in map(settings.get, ("state_directory", "derived_directory"))
+                if path
+            ]
         node = self._group.start_node(self._config_directory.write_node(config))
         self._publish_session_sites()
         return node

@@ -1,12 +1,13 @@
 """`livehist cluster init`: writes everything that the machines of a topology need."""
 
 import logging
+import os
 from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 
-from livehist.deploy.config import MasterConfig, NodeConfig, decode_config
+from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, decode_config
 from livehist.deploy.config_directory import ConfigDirectory
 from livehist.deploy.edited_settings import merge_edited_settings
 from livehist.deploy.topology import Topology, TopologyPlanner
@@ -70,6 +71,7 @@ def initialize_cluster(
     )
     _check_masters(directory, topology, previous_configs, generated_configs)
     configs = [_apply_edits(directory, config) for config in generated_configs]
+    configs = _hide_edited_paths(configs, generated_configs)
     _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
     obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
     for config, generated in zip(configs, generated_configs, strict=True):
@@ -98,6 +100,22 @@ def _apply_edits(directory: ConfigDirectory, generated: NodeConfig) -> NodeConfi
         return generated
     previous = decode_config(previous_path) if previous_path else None
     return merge_edited_settings(path, decode_config(path), previous, generated)
+
+
+def _hide_edited_paths(configs: list[NodeConfig], generated_configs: list[NodeConfig]) -> list[NodeConfig]:
+    """Hide each private path that an edit has moved from every node, since hosts may share a file system."""
+    paths = [
+        path if path.startswith("~") else os.path.join("..", config.name, path)
+        for config, generated in zip(configs, generated_configs, strict=True)
+        for path in config.list_private_paths()
+        if path not in generated.list_private_paths()
+    ]
+    return [
+        msgspec.structs.replace(config, hidden_paths=list(dict.fromkeys([*config.hidden_paths, *paths])))
+        if isinstance(config, SiteNodeConfig)
+        else config
+        for config in configs
+    ]
 
 
 def _check_masters(
