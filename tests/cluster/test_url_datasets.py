@@ -1,5 +1,6 @@
 """The identity and the credentials of files at URLs, inside and outside the storage roots."""
 
+import functools
 import os
 import shutil
 
@@ -114,6 +115,11 @@ def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster,
     # An earlier test's reader processes started without this server's SSL_CERT_FILE.
     monkeypatch.setattr(run, "_get_local_pool", run._get_local_pool.__wrapped__)
     assert livehist.run_local(list_names, urls, chunk_size=len(VALUES), allow_duplicates=True).outputs == expected
+    query = client.submit(list_names, "numbered", entries=[livehist.EventRange("numbered", expected[1], 0, 1)])
+    assert query.result(timeout=120).outputs == expected[1:]
+    for start_query in (client.submit, functools.partial(livehist.run_local, allow_duplicates=True)):
+        with pytest.raises(LivehistError, match="download#1, whose number may mean another URL"):
+            start_query(list_names, {"dy": urls}, entries=[livehist.EventRange("dy", expected[0], 0, 1)])
 
 
 def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, cluster, monkeypatch):

@@ -7,6 +7,7 @@ import uproot
 
 import livehist
 from livehist.catalog.friend_pairing import ListedFiles, pair_files
+from livehist.catalog.manifests import assign_public_names
 from livehist.model.files import FilePattern, FileRecord
 
 ORDERS_PATH = Path(__file__).parents[1] / "root_files/entry_orders.root"
@@ -87,3 +88,11 @@ def test_run_local_pairs_files_in_their_explicit_order(tmp_path):
             file.mktree("Events", {branch: "int64"}).extend({branch: [value]})
     view = livehist.run_local(lambda events: (events.x + events.y).tolist(), paths[:2], friends={"F": paths[2:]})
     assert view.outputs == [11, 22]
+
+
+def test_numbered_urls_are_paired_by_their_parameters():
+    urls = [f"https://host.invalid/download?file={number}" for number in (1, 10, 2)]
+    files = assign_public_names([FileRecord(url, "T", 1, 5, b"", (), (url,)) for url in urls])
+    main = ListedFiles([FilePattern(url, "T") for url in urls], files, [[0], [1], [2]])
+    pairs = pair_files(main, "weights", list_files("w_1 w_2 w_10"))
+    assert [file.name for file in pairs] == ["w_1", "w_10", "w_2"]

@@ -11,8 +11,14 @@ from livehist.catalog.manifests import raise_problems
 from livehist.errors import RegistrationError
 from livehist.file_service.patterns import is_literal_match
 from livehist.model.files import FilePattern, FileRecord
+from livehist.model.urls import is_numbered_url
 
 _TOKEN = re.compile(r"0*(\d+)|([^\W\d_]+)")  # A number without its leading zeros, or a word.
+
+
+def _get_given_name(file: FileRecord) -> str:
+    """The number in `URL#1` results from a sort, so only the whole URL is evidence."""
+    return file.replicas[0] if is_numbered_url(file.name) else file.name
 
 
 class ListedFiles(NamedTuple):
@@ -23,14 +29,14 @@ class ListedFiles(NamedTuple):
     file_indexes: Sequence[Sequence[int]]
 
     def list_base_names(self) -> list[str]:
-        return [posixpath.basename(file.name) for file in self.files]
+        return [posixpath.basename(_get_given_name(file)) for file in self.files]
 
     def list_entry_counts(self) -> list[int]:
         return [file.entry_count for file in self.files]
 
     def list_distinctive_tokens(self) -> list[tuple[str, ...]]:
         """Return the words and numbers of each name, without those that all names share."""
-        token_lists = [list(map("".join, _TOKEN.findall(file.name))) for file in self.files]
+        token_lists = [list(map("".join, _TOKEN.findall(_get_given_name(file)))) for file in self.files]
         for _ in ("prefix", "suffix"):
             length = len(posixpath.commonprefix(token_lists))
             token_lists = [tokens[length:][::-1] for tokens in token_lists]
@@ -40,8 +46,8 @@ class ListedFiles(NamedTuple):
     def list_labels(self) -> list[frozenset[tuple[str, str]]]:
         """Return each name's numbers with the word before them, without the pairs that all names share."""
         pair_sets = [
-            {(word, number) for (_, word), (number, _) in itertools.pairwise(_TOKEN.findall(file.name)) if number}
-            for file in self.files
+            {(word, number) for (_, word), (number, _) in itertools.pairwise(_TOKEN.findall(name)) if number}
+            for name in map(_get_given_name, self.files)
         ]
         shared_pairs = set.intersection(*pair_sets)
         return [frozenset(pair for pair in pairs - shared_pairs if pair[0]) for pairs in pair_sets]
