@@ -8,10 +8,12 @@ from pyroaring import BitMap
 
 from livehist.client.query import DescribedView
 from livehist.model.chunks import ChunkPlan
+from livehist.model.client_messages import ClusterStatus, Queries
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
 from livehist.outputs.tree import Outputs
+from livehist.web.cluster_feed import ClusterFeed
 from livehist.web.view_feed import ViewFeed
 
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {}) for name in ("dy", "top")]
@@ -41,7 +43,7 @@ def test_slice_follows_a_category_whose_index_changes_between_views():
     feed.close()
 
 
-def publish_views(states, timeline=()):
+def publish_views(states, timeline=(), **options):
     """Return the view messages for `states`, each of which has a status, a commit time and outputs."""
     messages = queue.Queue()
     sequence = 0
@@ -61,7 +63,9 @@ def publish_views(states, timeline=()):
             messages.put(json.loads(text))
 
     query = SimpleNamespace(id="id", get_described_view=get_described_view, get_timeline=lambda: timeline)
-    feed = ViewFeed(SimpleNamespace(get_query=lambda _: query), "id", publish_message, includes_hidden_plots=True)
+    feed = ViewFeed(
+        SimpleNamespace(get_query=lambda _: query), "id", publish_message, includes_hidden_plots=True, **options
+    )
     feed.start()
     try:
         return [messages.get(timeout=60) for _ in states]
@@ -95,3 +99,35 @@ def test_rate_of_an_ended_query_excludes_its_time_stopped_or_queued(first_event)
     timeline = [first_event, *((seconds, f"status {status}") for seconds, status in changes)]
     (message,) = publish_views([(Status.COMPLETE, 100, {})], timeline)
     assert message["summary"]["events_per_second"] == 100
+
+
+def fill_triggers(labels):
+    return hist.Hist.new.StrCat(labels).StrCat(["ee", "mumu"]).Reg(1, 0, 1).Int64()
+
+
+def test_series_axis_stays_when_it_grows():
+    states = [(Status.RUNNING, 1, fill_triggers(["a"])), (Status.COMPLETE, 2, fill_triggers(list("abcdefghijklm")))]
+    roles = [message["slices"][0]["request"]["roles"] for message in publish_views(states)]
+    assert roles == [["series", {"category": "ee"}, "x"]] * 2
+
+
+def test_new_connection_keeps_the_default_category():
+    shown_plots = {}
+    for labels in (["b"], ["a", "b"]):
+        histogram = hist.Hist.new.StrCat(["dy", "top"]).StrCat(labels).Reg(1, 0, 1).Int64()
+        (message,) = publish_views([(Status.COMPLETE, 1, histogram)], shown_plots=shown_plots)
+        assert message["slices"][0]["request"]["roles"][1] == {"category": "b"}
+
+
+def test_filtered_cluster_page_lists_a_query_that_no_poll_saw_running():
+    infos, messages = [], []
+    client = SimpleNamespace(
+        get_cluster_status=lambda: ClusterStatus("master", 1, [], []),
+        fetch_query_listing=lambda search="": Queries(infos.copy()),
+    )
+    feed = ClusterFeed(client, lambda topic, text: messages.append((topic, json.loads(text))))
+    feed.handle_command('{"type": "search", "text": "trial"}')
+    feed._poll_cluster()
+    infos.append(QueryInfo("id", "user", "trial", DATASETS, QueryOptions(), 0, 1, 0, Status.COMPLETE, 1))
+    feed._poll_cluster()
+    assert [len(message["ended_queries"]) for topic, message in messages if topic == "cluster"] == [0, 1]

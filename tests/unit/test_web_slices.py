@@ -229,6 +229,39 @@ def test_category_that_data_fill_for_another_data_set_is_not_added_to_the_data()
     assert [series["values"] for series in message["series"] if series["is_data"]] == [[10]]
 
 
+@pytest.mark.parametrize("storage", [hist.storage.Weight(), hist.storage.Mean()])
+def test_filled_overflow_of_the_sample_axis_is_a_series(storage):
+    histogram = hist.Hist(
+        hist.axis.Regular(1, 0, 1), hist.axis.StrCategory(["data", "dy"], name="process"), storage=storage
+    )
+    option = "weight" if isinstance(storage, hist.storage.Weight) else "sample"
+    assert len(fetch_slice(histogram)[1]["series"]) == 2
+    histogram.fill([0.5, 0.5, 0.5, 2], ["data", "dy", "top", "top"], **{option: [10, 6, 4, 3]})
+    *_, series = fetch_slice(histogram)[1]["series"]
+    assert (series["label"], series["is_data"], series["values"]) == ("(other)", False, [4])
+    if option == "weight":
+        assert (series["errors"], series["flow"]) == ([4], [0, 3])
+
+
+@pytest.mark.parametrize("is_region_first", [False, True])
+@pytest.mark.parametrize("datasets", [["dy"], ["dy", "muons"]])
+def test_region_with_the_name_of_a_data_set_is_a_plot(is_region_first, datasets):
+    histogram, regions = hist.Hist.new.Reg(1, 0, 1).Weight(), ["control", "dy"]
+    outer_keys, inner_keys = (regions, datasets) if is_region_first else (datasets, regions)
+    outputs = Outputs.from_user({key: dict.fromkeys(inner_keys, histogram) for key in outer_keys}, 0)
+    plots = PlotCatalog(outputs.describe(), DATASETS).plots_by_id.values()
+    assert [(plot.title, plot.datasets) for plot in plots] == [(region, datasets) for region in regions]
+
+
+def test_stored_image_adds_the_measured_data():
+    histogram = hist.Hist.new.StrCat(["data_A", "data_B", "top"], name="process").Reg(1, 0, 1).Weight()
+    _, message = fetch_slice(histogram.fill(list(histogram.axes[0]), 0.5, weight=[3, 4, 7]))
+    style = {"is_additive": True, "is_stacked": True}
+    _draw_series(panel := Figure().add_subplot(), np.arange(2), message["series"], style)
+    ((points, _, (error_bars,)),) = panel.containers
+    assert (list(points.get_ydata()), error_bars.get_segments()[0][:, 1].tolist()) == ([7], [2, 12])
+
+
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 

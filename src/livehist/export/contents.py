@@ -24,6 +24,7 @@ from livehist.outputs.conversion.values import index_histogram_list
 from livehist.outputs.extrema import Extremum, TopK
 from livehist.outputs.user_instances import UnmergedInstances, get_state
 
+OVERFLOW_LABEL = "(other)"  # Of a category axis.
 METADATA_DIRECTORY = "livehist"
 _MAX_SUM_BIN_COUNT = 10_000_000
 _WRAPPER_CLASS_NAMES = ("column_accumulator", "value_accumulator")

@@ -13,6 +13,7 @@ import uproot
 
 from livehist.export.contents import (
     METADATA_DIRECTORY,
+    OVERFLOW_LABEL,
     build_category_histogram,
     create_names,
     deduplicate_names,
@@ -32,7 +33,6 @@ from livehist.model.view import EventRange, MissingRange, View
 from livehist.outputs.conversion.histograms import get_edges
 
 _MAX_EDGE_BESIDE_LABELS = 1e300  # When hadd merges by label, it finds each numeric bin from its center.
-_OVERFLOW_LABEL = "(other)"
 _EMPTY_LABEL = "(empty)"
 _NO_ERRORS = uproot.writing.identify.to_TString("HIST")  # ROOT cannot draw NaN errors.
 _LABELLED_AXIS_BITS = 3  # kAlphanumeric and kCanExtend. Without them, hadd adds bins by position.
@@ -63,7 +63,7 @@ def _label_overflow_bins(axes: Sequence[Any], bins: Any) -> list[Any]:
             and axis.traits.overflow
             and np.frombuffer(bins.take(-1, index).tobytes(), "B").any()
         ):
-            labels = deduplicate_names([*list_bin_labels(axis), _OVERFLOW_LABEL])
+            labels = deduplicate_names([*list_bin_labels(axis), OVERFLOW_LABEL])
             labelled_axes[index] = hist.axis.StrCategory(labels, label=get_axis_label(axis), overflow=False)
     return labelled_axes
 

@@ -17,7 +17,9 @@ class ClusterFeed(Feed):
         super().__init__(publish)
         self._client = client
         self._search = ""
-        self._listing_cache: TTLCache[tuple[str, frozenset[str]], Queries] = TTLCache(1, SEARCH_INTERVAL_SECONDS)
+        self._listing_cache: TTLCache[tuple[str, frozenset[str], frozenset[tuple[str, int]]], Queries] = TTLCache(
+            1, SEARCH_INTERVAL_SECONDS
+        )
 
     def _dispatch_command(self, command: Command) -> None:
         if isinstance(command, Search):
@@ -25,17 +27,21 @@ class ClusterFeed(Feed):
         else:
             super()._dispatch_command(command)
 
-    def _search_queries(self, search: str, active_infos: list[QueryInfo]) -> Queries:
+    def _search_queries(self, search: str, active_infos: list[QueryInfo], recent_infos: list[QueryInfo]) -> Queries:
         """Reuse the last listing until a query that `search` matches starts, is resumed or ends."""
-        key = search, frozenset(info.id for info in active_infos if info.matches_search(search))
+        ended_infos = (info for info in recent_infos if info.status.is_final and info.matches_search(search))
+        active_ids = frozenset(info.id for info in active_infos if info.matches_search(search))
+        key = search, active_ids, frozenset((info.id, info.sequence) for info in ended_infos)
         listing = self._listing_cache.get(key)
-        if listing is None or any(not info.status.is_final and info.id not in key[1] for info in listing.queries):
+        if listing is None or any(not info.status.is_final and info.id not in active_ids for info in listing.queries):
             listing = self._listing_cache[key] = self._client.fetch_query_listing(search=search)
         return listing
 
     def _poll_cluster(self) -> None:
         status, search = self._client.get_cluster_status(), self._search
-        listing = self._search_queries(search, status.queries) if search else self._client.fetch_query_listing()
+        listing = self._client.fetch_query_listing()
+        if search:
+            listing = self._search_queries(search, status.queries, listing.queries)
         active_ids = {info.id for info in status.queries}
         positions = compute_queue_positions(status)
         workers = [

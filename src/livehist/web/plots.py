@@ -15,6 +15,7 @@ from livehist.web.measured_data import DataClassifier
 from livehist.web.protocol import MAX_PLOT_COUNT, AxisRole, Category
 
 MAX_NOTE_NAME_COUNT = 20
+MAX_SERIES_COUNT = 200
 MAX_DEFAULT_SERIES_COUNT = 12
 SAMPLE_AXIS_NAMES = ("dataset", "process", "sample")
 
@@ -129,10 +130,14 @@ def _choose_default_roles(plot: Plot, members: Sequence[Member], previous_plot: 
     roles = [_choose_default_category(index, axis, previous_plot) for index, axis in enumerate(axes)]
     numeric_indexes = [index for index, axis in enumerate(axes) if axis.categories is None]
     roles[numeric_indexes[0] if numeric_indexes else -1] = "x"
+    previous_roles = previous_plot.default_roles if previous_plot else ()
+    shown_indexes = [index for index, role in enumerate(previous_roles) if role == "series"]
     short_indexes = [
         index
-        for index, axis in enumerate(axes)
-        if axis.categories and axis.size <= MAX_DEFAULT_SERIES_COUNT and axis.nominal_category is None
+        for index in (*shown_indexes, *range(len(axes)))
+        if axes[index].categories
+        and axes[index].size <= (MAX_SERIES_COUNT if index in shown_indexes else MAX_DEFAULT_SERIES_COUNT)
+        and axes[index].nominal_category is None
     ]
     series_indexes = [index for index in (sample_axis, *short_indexes) if index is not None and roles[index] != "x"]
     if len(numeric_indexes) == 2:
@@ -151,7 +156,7 @@ class PlotCatalog:
     """The plots of one view. A plot keeps its ID from view to view, while its growing axes gain bins.
 
     With `groups_datasets`, outputs whose keys differ only in the name of a data set share a plot. A plot keeps the
-    default categories and data set that it has in `previous_plots`, although their order changes between views.
+    default categories, series axis and data set that it has in `previous_plots`, although its axes grow.
     """
 
     def __init__(
@@ -165,6 +170,10 @@ class PlotCatalog:
         self._metadata_by_dataset = {dataset.name: dataset.metadata for dataset in datasets}
         self._unplotted_names: list[str] = []
         self.members_by_id: defaultdict[str, list[Member]] = defaultdict(list)
+        self._keys_by_prefix: defaultdict[tuple[str | int, ...], set[str | int]] = defaultdict(set)
+        for path in (tuple(description["path"]) for description in descriptions):
+            for index, key in enumerate(path):
+                self._keys_by_prefix[path[:index]].add(key)
         cell_counts = Counter((member.dataset, member.keys) for member in map(self._create_member, descriptions))
         for description in descriptions:
             if description["kind"] == "number" or description.get("axes"):
@@ -193,12 +202,21 @@ class PlotCatalog:
             names.append(f"and {omitted_count} more")
         return {"plots": list(self.plots_by_id.values()), "note": f"Not plotted: {', '.join(names)}." if names else ""}
 
+    def _rank_dataset_level(self, prefix: tuple[str | int, ...]) -> tuple[int, bool]:
+        """A region can have the name of a data set, so the dict with the most such keys is the one by data set."""
+        keys = self._keys_by_prefix[prefix]
+        dataset_count = sum(name in keys for name in self._metadata_by_dataset)
+        return dataset_count, dataset_count == len(keys)
+
     def _create_member(self, description: Mapping[str, Any]) -> Member:
         path = tuple(description["path"])
-        for index, key in enumerate(path):
-            if key in self._metadata_by_dataset and self._groups_datasets:
-                return Member(description, path, key, path[:index] + path[index + 1 :], index)
-        return Member(description, path, None, path)
+        indexes = [index for index, key in enumerate(path) if key in self._metadata_by_dataset]
+        if not (indexes and self._groups_datasets):
+            return Member(description, path, None, path)
+        if len(indexes) > 1:
+            indexes.sort(key=lambda index: self._rank_dataset_level(path[:index]), reverse=True)
+        index = indexes[0]
+        return Member(description, path, path[index], path[:index] + path[index + 1 :], index)
 
     def _create_plot(self, plot_id: str, previous_plot: Plot | None) -> Plot:
         members = self.members_by_id[plot_id]

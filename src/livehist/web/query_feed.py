@@ -10,6 +10,7 @@ from livehist.model.queries import Status
 from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS
 from livehist.web.pdf_file import encode_pdf
+from livehist.web.plots import Plot
 from livehist.web.protocol import Command, Control, ExportPdf, GetRanges, Publish, Subscribe, Topic, encode_message
 from livehist.web.summaries import (
     build_ranges_document,
@@ -26,8 +27,15 @@ MAX_COMPARABLE_QUERY_COUNT = 30
 class QueryFeed(ViewFeed):
     """Adds controls, downloads, the reasons why a query waits, and the views of another query to compare with."""
 
-    def __init__(self, client: Client, query_id: str, publish: Publish, includes_hidden_plots: bool = False) -> None:
-        super().__init__(client, query_id, publish, includes_hidden_plots)
+    def __init__(
+        self,
+        client: Client,
+        query_id: str,
+        publish: Publish,
+        includes_hidden_plots: bool = False,
+        shown_plots: dict[str, Plot] | None = None,
+    ) -> None:
+        super().__init__(client, query_id, publish, includes_hidden_plots, shown_plots=shown_plots)
         self._client = client
         self._overlay_feed: ViewFeed | None = None
         self._superseded_ids: list[str] | None = None

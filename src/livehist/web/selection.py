@@ -18,7 +18,7 @@ KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents
 class Contents(NamedTuple):
     """Every array has the series as its first dimension. `flow` has the underflow and the overflow.
 
-    `is_absent` marks the means without entries.
+    `is_absent` marks the means without entries. With `has_overflow_series`, the last series is that of the overflow.
     """
 
     values: NDArray[Any]
@@ -41,6 +41,8 @@ class MemberSelection:
         self._roles = roles
         self._shown_indexes = [roles.index(role) for role in KEPT_ROLES if role in roles]
         self._series_index = roles.index("series") if "series" in roles else None
+        series_axis = {} if self._series_index is None else member.description["axes"][self._series_index]
+        self.has_overflow_series: bool = "categories" in series_axis and series_axis["overflow"]
         samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
         self._classifier = classifier
         self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.dataset, label)]
@@ -84,24 +86,27 @@ class MemberSelection:
         bins = list(map(self.map_bins, self._shown_indexes))
         if self._series_index is None:
             shape, bins = [1, *shape], [[0], *bins]
+        category_bins = bins[0]
+        if self.has_overflow_series:
+            bins[0], shape[0] = [*category_bins, shape[0]], shape[0] + 1
         values, errors, is_absent = np.zeros(shape), np.zeros(shape), np.full(shape, not self._plot.is_additive)
         contents = Contents(values, errors, np.zeros((shape[0], 2)), np.zeros(shape[0], bool), is_absent)
         if self.selection is None:
             return contents
         has_errors = not lacks_variances(histogram)
-        histogram, contents.is_nominal[bins[0]] = self._substitute_nominal(histogram)
+        histogram, contents.is_nominal[category_bins] = self._substitute_nominal(histogram)
         reductions = enumerate(self._reductions[index] for index in self._fetched_indexes)
         histogram = histogram[
             {position: sum if item == "sum" else item for position, item in reductions if item != "keep"}
         ]
         with np.errstate(all="ignore"):
             if has_errors:
-                errors[np.ix_(*bins)] = self._order_dimensions(np.sqrt(histogram.variances()))
-            values[np.ix_(*bins)] = self._order_dimensions(histogram.values())
+                errors[np.ix_(*bins)] = np.sqrt(self._select_shown_bins(histogram, histogram.variances(flow=True)))
+            values[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.values(flow=True))
             if self._plot.is_additive:
                 contents.flow[bins[0]] = self._compute_flow(histogram)
             else:
-                is_absent[np.ix_(*bins)] = self._order_dimensions(histogram.counts() == 0)
+                is_absent[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.counts(flow=True) == 0)
         return contents if has_errors else contents._replace(errors=None)
 
     def _list_categories(self, axis_index: int) -> list[str]:
@@ -144,16 +149,24 @@ class MemberSelection:
         array = array.transpose([sorted(self._shown_indexes).index(index) for index in self._shown_indexes])
         return array[None] if self._series_index is None else array
 
+    def _get_shown_range(self, histogram: Any, axis_index: int) -> tuple[int, int]:
+        """Return the start and stop of the drawn bins, as indexes that count the flow bins."""
+        axis = histogram.axes[sorted(self._shown_indexes).index(axis_index)]
+        start = int(axis.traits.underflow)
+        return start, start + axis.size + (axis_index == self._series_index and self.has_overflow_series)
+
+    def _select_shown_bins(self, histogram: Any, array: NDArray[Any]) -> NDArray[Any]:
+        ranges = (slice(*self._get_shown_range(histogram, index)) for index in sorted(self._shown_indexes))
+        return self._order_dimensions(array[*ranges])
+
     def _compute_flow(self, histogram: Any) -> NDArray[Any]:
         """A bin that is outside two axes counts for the first."""
         values = self._order_dimensions(histogram.values(flow=True))
         flow = np.zeros((len(values), 2))
         for dimension, index in enumerate(self._shown_indexes, start=self._series_index is None):
-            axis = histogram.axes[sorted(self._shown_indexes).index(index)]
-            start = int(axis.traits.underflow)
-            lower, values, upper = np.split(values, [start, start + axis.size], axis=dimension)
+            lower, values, upper = np.split(values, self._get_shown_range(histogram, index), axis=dimension)
             if dimension:
                 flow += np.stack([part.sum(axis=tuple(range(1, part.ndim))) for part in (lower, upper)], axis=1)
             else:
-                flow = flow[: axis.size]
+                flow = flow[: len(values)]
         return flow

@@ -10,6 +10,7 @@ from typing import Self
 
 from aiohttp import WSMsgType, web
 from aiohttp.typedefs import Handler
+from cachetools import LRUCache
 from yarl import URL
 
 from livehist.client.client import Client
@@ -18,10 +19,12 @@ from livehist.tasks import cancel_tasks
 from livehist.web.assets import bundle_script, read_asset
 from livehist.web.cluster_feed import ClusterFeed
 from livehist.web.feed import Feed
+from livehist.web.plots import Plot
 from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
 
 MAX_COMMAND_BYTES = 1 << 26  # The scene of a PDF file can be large.
+MAX_REMEMBERED_QUERY_COUNT = 32
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 RELOAD_TIMEOUT_SECONDS = 2.0
 SECURITY_HEADERS = {
@@ -47,6 +50,7 @@ class WebServer:
         self._port = port
         self._token = secrets.token_hex(16)
         self._stop_requested = asyncio.Event()
+        self._shown_plots_by_query: LRUCache[str, dict[str, Plot]] = LRUCache(MAX_REMEMBERED_QUERY_COUNT)
         self.page_count = 0
 
     def __enter__(self) -> Self:
@@ -114,7 +118,8 @@ class WebServer:
         await websocket.prepare(request)
         sender = _CoalescingSender(websocket)
         if "query" in request.query:
-            feed: Feed = QueryFeed(self._client, request.query["query"], sender.publish_message)
+            plots = self._shown_plots_by_query.setdefault(query_id := request.query["query"], {})
+            feed: Feed = QueryFeed(self._client, query_id, sender.publish_message, shown_plots=plots)
         else:
             feed = ClusterFeed(self._client, sender.publish_message)
         receiving_task = asyncio.create_task(_receive_commands(websocket, feed))

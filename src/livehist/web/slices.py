@@ -10,14 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
+from livehist.export.contents import OVERFLOW_LABEL
 from livehist.model.client_messages import OutputSelection
 from livehist.outputs.nodes.selection import to_path_key
-from livehist.web.plots import PlotCatalog
+from livehist.web.plots import MAX_SERIES_COUNT, PlotCatalog
 from livehist.web.protocol import SliceRequest
 from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection
 
 MAX_SLICE_BIN_COUNT = 1_000_000
-MAX_SERIES_COUNT = 200
 MAX_TABLE_NUMBER_COUNT = 10_000
 _NO_ENTRIES_MESSAGE = "This slice has no entries yet."
 
@@ -134,6 +134,12 @@ class Slice:
             for part, item in zip(self._parts, contents, strict=True)
             for index in (part.map_bins(self._index_by_role["series"]) if "series" in axes else [0])
         ]
+        overflow_series = (
+            _build_series(part, OVERFLOW_LABEL, item, -1)
+            for part, item in zip(self._parts, contents, strict=True)
+            if part.has_overflow_series
+        )
+        series += (item for item in overflow_series if _has_entries(item, self._plot.is_additive))
         return {"x": axes["x"], "series": series}
 
 

@@ -32,7 +32,20 @@ def _decode_values(values: list[float | str | None]) -> Any:
     return np.where(np.isfinite(numbers), numbers, np.nan)
 
 
+def _sum_data_series(all_series: list[Message]) -> list[Message]:
+    """Replace the measured data by their sum, as `stackLayers` of the page does."""
+    if len(data := [series for series in all_series if series["is_data"]]) < 2:
+        return all_series
+    values = np.sum([_decode_values(series["values"]) for series in data], axis=0).tolist()
+    errors = None
+    if all(series["errors"] for series in data):
+        errors = np.hypot.reduce([_decode_values(series["errors"]) for series in data]).tolist()
+    total = {"label": "data", "is_data": True, "values": values, "errors": errors}
+    return [*(series for series in all_series if not series["is_data"]), total]
+
+
 def _draw_series(panel: Any, edges: Any, all_series: list[Message], plot: Message) -> None:
+    all_series = _sum_data_series(all_series) if plot["is_stacked"] else all_series
     top, bottom = np.zeros((2, len(edges) - 1))  # Negative contents are stacked below zero.
     for series in all_series:
         values, label = _decode_values(series["values"]), escape_text(series["label"])

@@ -11,7 +11,7 @@ from livehist.model.queries import Status
 from livehist.model.timeline import Timeline
 from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
-from livehist.web.plots import PlotCatalog
+from livehist.web.plots import Plot, PlotCatalog
 from livehist.web.protocol import Publish, SliceRequest, Subscribe
 from livehist.web.slices import Slice, flatten_outputs
 from livehist.web.summaries import RateEstimator, summarize_view
@@ -26,7 +26,8 @@ class ViewFeed(Feed):
     """Publishes views in ascending sequence. The summary and the slices in a message belong to the same view.
 
     With `includes_hidden_plots`, a message also has the plots outside the viewport, for a page that may be unable to
-    ask for them later. An overlay groups its outputs into plots as its `page_feed` does.
+    ask for them later. An overlay groups its outputs into plots as its `page_feed` does. `shown_plots` has the plots of
+    earlier connections, whose defaults this feed keeps, and receives its own.
     """
 
     def __init__(
@@ -36,12 +37,14 @@ class ViewFeed(Feed):
         publish: Publish,
         includes_hidden_plots: bool = False,
         page_feed: "ViewFeed | None" = None,
+        shown_plots: dict[str, Plot] | None = None,
     ) -> None:
         super().__init__(publish)
         self.query_id = query_id
         self._get_query = functools.cache(lambda: client.get_query(query_id))
         self._includes_hidden_plots = includes_hidden_plots
         self._page_feed = page_feed
+        self._shown_plots = {} if shown_plots is None else shown_plots
         self._subscriptions: dict[str, Subscribe] = {}  # By viewer ID, the newest last.
         self._published_requests: set[SliceRequest] = set()
         self._description: list[dict[str, Any]] = []
@@ -107,7 +110,10 @@ class ViewFeed(Feed):
                 description = described.description
                 page_info = self._page_feed._get_query().last_info if self._page_feed else view.info
                 catalog = PlotCatalog(
-                    description, view.info.datasets, len(page_info.datasets) > 1, self._catalog.plots_by_id
+                    description,
+                    view.info.datasets,
+                    len(page_info.datasets) > 1,
+                    self._shown_plots | self._catalog.plots_by_id,
                 )
             if view.status.is_final:
                 self._fetch_timeline(view.sequence)
@@ -117,6 +123,7 @@ class ViewFeed(Feed):
                 if is_latest and _list_selections(slices) == selections:
                     if catalog is not self._catalog:
                         self._publish_message("catalog", catalog.build_message())
+                        self._shown_plots.update(catalog.plots_by_id)
                     self._description, self._catalog = description, catalog
                     self._publish_view(view, slices)
                     return
