@@ -199,3 +199,9 @@ def test_hadd_adds_a_fixed_third_axis_by_label(tmp_path, hadd_path):
     ]
     merged = merge_exports(tmp_path, hadd_path, outputs_of_files)
     assert [merged[f"x/{label}"].values().item() for label in "abc"] == [2, 0, 0]
+
+
+def test_hadd_keeps_an_unbounded_bin_beside_a_growing_integer_axis(tmp_path, hadd_path):
+    new = hist.Hist.new.Int(0, 0, growth=True).Var([0, 100, np.inf])
+    merged = merge_exports(tmp_path, hadd_path, [{"x": new.Double().fill([count], [150])} for count in (2, 3)])
+    assert merged["x"].values()[:, -1].sum() == 2

@@ -262,6 +262,26 @@ def test_stored_image_adds_the_measured_data():
     assert (list(points.get_ydata()), error_bars.get_segments()[0][:, 1].tolist()) == ([7], [2, 12])
 
 
+def test_named_histogram_is_sliced_like_any_other():
+    histogram = hist.Hist.new.StrCat(["dy", "muons"], name="dataset").StrCat(["nominal", "up"], name="variation")
+    histogram = histogram.Reg(2, 0, 1, name="x").Reg(2, 0, 1, name="y").Weight().fill(["dy", "muons"], "nominal", 0, 0)
+    for roles in [None, ("series", Category("up"), "x", "sum")]:
+        assert fetch_slice(hist.NamedHist(histogram), roles)[1] == fetch_slice(histogram, roles)[1]
+
+
+def test_data_with_their_own_variation_label_appear_under_nominal():
+    histogram = hist.Hist.new.StrCat(["dy", "muons"]).StrCat(["nominal", "up", "unweighted"]).Reg(1, 0, 1).Weight()
+    histogram.fill(["dy", "muons"], ["nominal", "unweighted"], 0.5, weight=[2, 3])
+    assert [series["values"] for series in fetch_slice(histogram)[1]["series"]] == [[2], [3]]
+
+
+@pytest.mark.parametrize(("stops", "expected"), [((1, 1), [["dy", "muons"]]), ((1, 2), [["dy"], ["muons"]])])
+def test_histograms_with_undescribed_edges_share_a_plot_if_those_are_equal(stops, expected):
+    value = {item.name: hist.Hist.new.Reg(30_000, 0, stop).Double() for item, stop in zip(DATASETS, stops, strict=True)}
+    plots = PlotCatalog(Outputs.from_user(value, 0).describe(), DATASETS).plots_by_id.values()
+    assert [plot.datasets for plot in plots] == expected
+
+
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 

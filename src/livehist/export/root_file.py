@@ -32,7 +32,9 @@ from livehist.export.root_tables import TableWriter
 from livehist.model.view import EventRange, MissingRange, View
 from livehist.outputs.conversion.histograms import get_edges
 
-_MAX_EDGE_BESIDE_LABELS = 1e300  # When hadd merges by label, it finds each numeric bin from its center.
+_MAX_EDGE_BESIDE_LABELS = (
+    1e300  # When hadd merges by label or extends an axis, it finds each numeric bin from its center.
+)
 _EMPTY_LABEL = "(empty)"
 _NO_ERRORS = uproot.writing.identify.to_TString("HIST")  # ROOT cannot draw NaN errors.
 _LABELLED_AXIS_BITS = 3  # kAlphanumeric and kCanExtend. Without them, hadd adds bins by position.
@@ -100,7 +102,8 @@ def _set_members(model: Any, members: dict[str, Any]) -> None:
 def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: str) -> Any:
     """uproot drops all flow bins unless every axis has both, so it is given numeric axes and the labels are added."""
     axes = _label_overflow_bins(axes, bins)
-    max_edge = _MAX_EDGE_BESIDE_LABELS if any(map(_has_labels, axes[:2])) else np.inf
+    can_differ = any(map(_has_labels, axes[:2])) or any(axis.traits.growth for axis in axes)
+    max_edge = _MAX_EDGE_BESIDE_LABELS if can_differ else np.inf
     histogram: Any = hist.Hist(*(_build_numeric_axis(axis, max_edge) for axis in axes), storage=storage, name=title)
     starts = [int(not axis.traits.underflow) for axis in axes]
     region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))

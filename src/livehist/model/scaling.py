@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Self
 
 import boost_histogram as bh
 import numpy as np
+from hist.chunked import ChunkedHist
 
 from livehist.model.user_classes import has_own_addition
 
@@ -198,7 +199,7 @@ def _align_moments(moments: Any, histogram: Any) -> Any:
 def is_histogram_list(value: Any) -> bool:
     """An item is None if a selection omits it, or if no chunk has filled it."""
     items = value if isinstance(value, list | tuple) else ()
-    return isinstance(next((item for item in items if item is not None), None), bh.Histogram)
+    return isinstance(next((item for item in items if item is not None), None), bh.Histogram | ChunkedHist)
 
 
 def _is_count_histogram(value: Any) -> bool:

@@ -16,11 +16,15 @@ class ShownCategory(NamedTuple):
     categories: Sequence[str]
 
 
+def list_unshifted_categories(categories: Sequence[str]) -> list[str]:
+    return [label for label in categories if not _SHIFTED_LABEL.search(label)]
+
+
 def find_nominal_category(axis_name: str, categories: Sequence[str]) -> str | None:
     """Return the category without a shift, or None if neither `axis_name` nor `categories` indicate variations."""
     if nominal := next(filter(_NOMINAL_LABEL.fullmatch, categories), None):
         return nominal
-    unshifted = [label for label in categories if not _SHIFTED_LABEL.search(label)]
+    unshifted = list_unshifted_categories(categories)
     sources = [source for label in categories if (source := _SHIFTED_LABEL.sub("", label)) != label]
     has_shift_pair = len(set(sources)) < len(sources)
     return unshifted[0] if unshifted and (has_shift_pair or _AXIS_NAME.search(axis_name)) else None

@@ -11,6 +11,7 @@ from typing import Any
 
 import boost_histogram as bh
 import numpy as np
+from hist.chunked import ChunkedHist
 
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import OutputSelection
@@ -39,6 +40,7 @@ class _MomentBuilder:
 
     def build_moments(self, value: Any) -> Any:
         """Return None if `value` has no histogram with moments."""
+        value = value.to_hist() if isinstance(value, ChunkedHist) else value
         if isinstance(value, bh.Histogram):
             return self._build_histogram(value)
         moments = {}

@@ -80,6 +80,11 @@ def _is_geometric(edges: Sequence[float] | None) -> bool:
     return bool(np.ptp(log_widths) < 1e-6 * log_widths[0] and np.ptp(widths) > 1e-6 * widths[0])
 
 
+def _describe_binning(axis: Mapping[str, Any]) -> Any:
+    """Return what the axes of one plot have in common, or None for a growing axis that is too long to describe."""
+    return list_categories(axis) is not None or axis.get("edges") or axis.get("edges_digest")
+
+
 def _build_group_key(member: Member, is_repeated: bool) -> str:
     """Histograms with a data set key at different positions, or none, may share events, so they are not combined.
 
@@ -88,8 +93,7 @@ def _build_group_key(member: Member, is_repeated: bool) -> str:
     if member.description["kind"] == "number":
         return repr((member.keys[:-1], member.dataset_index) if is_repeated else member.keys[:-1])
     binnings = [
-        (axis["name"], axis["kind"], list_categories(axis) is not None or axis.get("edges") or member.dataset)
-        for axis in member.description["axes"]
+        (axis["name"], axis["kind"], _describe_binning(axis) or member.dataset) for axis in member.description["axes"]
     ]
     return repr((member.keys, member.dataset_index, _is_additive(member), binnings))
 

@@ -3,11 +3,13 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import boost_histogram as bh
 import numpy as np
 from numpy.typing import NDArray
 
 from livehist.export.contents import lacks_variances
 from livehist.model.client_messages import OutputSelection
+from livehist.model.variations import list_unshifted_categories
 from livehist.web.measured_data import DataClassifier
 from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
@@ -94,6 +96,7 @@ class MemberSelection:
         if self.selection is None:
             return contents
         has_errors = not lacks_variances(histogram)
+        histogram = bh.Histogram(histogram)  # A `NamedHist` refuses axis indexes.
         histogram, contents.is_nominal[category_bins] = self._substitute_nominal(histogram)
         reductions = enumerate(self._reductions[index] for index in self._fetched_indexes)
         histogram = histogram[
@@ -120,7 +123,8 @@ class MemberSelection:
         nominal = self._plot.axes[axis_index].nominal_category
         if not self._data_bins or nominal is None or axis_index == self._plot.sample_axis:
             return selected_bin
-        if categories and (selected_bin is None or role.category != nominal):
+        may_have_data_category = list_unshifted_categories(categories) != [nominal]
+        if categories and (selected_bin is None or role.category != nominal or may_have_data_category):
             self._variation_indexes.append(axis_index)
             return selected_bin or 0  # `_substitute_nominal` overwrites bin 0 if the category is absent.
         return selected_bin

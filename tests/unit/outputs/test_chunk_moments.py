@@ -1,6 +1,7 @@
 import hist
 import numpy as np
 import pytest
+from hist.chunked import ChunkedHist
 from pyroaring import BitMap
 
 from livehist.executor.run_sum import RunSum
@@ -9,7 +10,7 @@ from livehist.model.client_messages import OutputSelection
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import MOMENT_SUMS_KEY
-from livehist.outputs.chunk_moments import select_moments
+from livehist.outputs.chunk_moments import build_chunk_moments, select_moments
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 
@@ -58,3 +59,14 @@ def test_selection_has_the_estimates_of_the_whole_histogram(seed):
         view = Partial.decode(b"".join(selected.encode())).build_view(info, plan, {})
         expected = whole[{index: sum if item == "sum" else item for index, item in enumerate(items) if item != "keep"}]
         np.testing.assert_allclose(view.scaled_outputs["h", 1][1].variances(flow=True), expected.variances(flow=True))
+
+
+@pytest.mark.parametrize("container", [lambda item: item, lambda item: [item]])
+def test_chunked_histogram_has_the_moments_and_mixed_paths_of_a_histogram(container):
+    plan = ChunkPlan({name: [FileRecord(f"{name}.root", "Events", 1, 10, b"", (0, 10))] for name in ("a", "b")}, 10)
+    chunk = next(item for item in plan.build_chunks(plan.all_chunks) if item.dataset == "a")
+    histogram = hist.Hist.new.StrCat([], growth=True, name="dataset").Reg(1, 0, 1, name="x").Weight().fill("b", [0.5])
+    expected = build_chunk_moments({"h": container(histogram)}, chunk, ["a", "b"])
+    assert len(expected) == 2
+    actual = build_chunk_moments({"h": container(ChunkedHist.from_hist(histogram))}, chunk, ["a", "b"])
+    assert repr(actual) == repr(expected)  # The conversion adds axis labels.

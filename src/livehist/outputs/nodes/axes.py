@@ -1,6 +1,7 @@
 """The data-only description of a histogram axis."""
 
 import functools
+import hashlib
 import math
 from collections.abc import Iterable, Sequence
 from typing import Any, Literal
@@ -91,6 +92,9 @@ class Axis(Struct, frozen=True, array_like=True):
             description["edges"] = list(range(start, start + size + 1))
         elif size <= _MAX_DESCRIBED_BIN_COUNT:
             description["edges"] = np.nan_to_num(self._compute_edges()).tolist()  # JSON has no infinity.
+        elif not self.growth:
+            binning = repr((size, self.start, self.span, self.transform)).encode() + self.edges
+            description["edges_digest"] = hashlib.sha256(binning).hexdigest()
         return description
 
     def validate(self, grown_categories: Iterable[Category]) -> None:
