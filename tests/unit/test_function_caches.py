@@ -211,9 +211,8 @@ def test_cached_random_numbers_of_one_object_do_not_depend_on_the_calls_of_anoth
 
 
 def test_change_to_a_cached_table_that_is_too_large_to_send_is_refused(project):
-    analysis = project.load_module(
-        f"{PRELUDE}load = functools.cache(lambda: numpy.ones(200_000))\ndef process(_): return load()[0]"
-    )
+    source = "load = functools.cache(lambda: numpy.sqrt(numpy.arange(1, 300_000)))\ndef process(_): return load()[0]"
+    analysis = project.load_module(PRELUDE + source)
     assert 3 * analysis(None) == project.compute_outputs(analysis)
     analysis.__globals__["load"]()[0] = 2
     with pytest.raises(QueryFailedError, match="cache_clear"):

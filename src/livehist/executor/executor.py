@@ -43,6 +43,7 @@ from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.seed_guard import SeedGuard
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
+from livehist.executor.stored_numbers import Calls, StoredNumberGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
@@ -72,6 +73,17 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
         "entrystart": chunk.start,
         "entrystop": chunk.stop,
     }
+
+
+def _split_in_halves(part: Chunk) -> list[Chunk]:
+    bounds = itertools.pairwise([part.start, (part.start + part.stop) // 2, part.stop])
+    return [msgspec.structs.replace(part, start=start, stop=stop) for start, stop in bounds]
+
+
+def _repeat_call(run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
+    with discard_printed_text():
+        reset_state()
+        return run_chunk()
 
 
 @contextmanager
@@ -108,6 +120,7 @@ class Executor:
         self._input_guard = self._loader.input_guard
         self._state_guard = PrefilledStateGuard(self._loader)
         self._seed_guard = SeedGuard(self._loader)
+        self._number_guard = StoredNumberGuard(self._loader)
         self._read_channel = ReadChannel(read_channel)
         self._sources: RunSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
@@ -281,9 +294,12 @@ class Executor:
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def iter_half_calls() -> Iterator[Callable[[], Any]]:
-            for start, stop in itertools.pairwise([part.start, (part.start + part.stop) // 2, part.stop]):
-                half = msgspec.structs.replace(part, start=start, stop=stop)
+            for half in _split_in_halves(part):
                 yield functools.partial(self._analyze_part, spec, position, usage, None, half, call_unmonitored)
+
+        def continue_analysis(half: Chunk) -> Any:
+            with self._open_part(spec, position, half, usage) as half_columns:
+                return self._loader.analysis(half_columns.build_events(_build_metadata(job, half)))
 
         def record_startup(seconds: float) -> None:
             usage.startup_seconds += seconds
@@ -297,7 +313,8 @@ class Executor:
             with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
                 if channel is None:
                     return run_chunk()
-                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls)
+                continued_calls = [functools.partial(continue_analysis, half) for half in _split_in_halves(part)]
+                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls, continued_calls)
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
@@ -313,16 +330,18 @@ class Executor:
         run_chunk: Callable[[], Any],
         reset_state: Callable[[], None],
         iter_half_calls: Callable[[], Iterator[Callable[[], Any]]],
+        continued_calls: Calls,
     ) -> Any:
         """Return the outputs of a call from the initial state, after the checks that may repeat it."""
+        self._number_guard.start_chunk(part.dataset)
         value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
         needs_repetition = self._loader.has_used_stale_code()
         if part.stop - part.start > 1:
             needs_repetition |= self._seed_guard.check_seeds(part.dataset, run_chunk, iter_half_calls())
         if needs_repetition:
-            with discard_printed_text():
-                reset_state()
-                value = run_chunk()
+            value = _repeat_call(run_chunk, reset_state)
+        if part.stop - part.start > 1 and self._number_guard.check_numbers(continued_calls):
+            value = _repeat_call(run_chunk, reset_state)
         return self._state_guard.check_lazy_variables(part.dataset, run_chunk, reset_state, value)
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:

@@ -33,6 +33,7 @@ from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_
 from livehist.shipping.client_caches import ClientCache, ClientResult, OmittedValue
 from livehist.shipping.pickling import CachedFunction
 from livehist.shipping.random_state import mix_seed
+from livehist.shipping.sentinels import list_sentinel_names
 from livehist.shipping.value_digests import compute_digest
 
 # Each saved result costs two comparisons of the state. A function with more misses is emptied after every chunk.
@@ -289,25 +290,31 @@ class FunctionCaches:
     def _select_result(self, function: Any, call: Call, result: Any, is_cleared: bool = False) -> Any:
         """Return the result in the client's cache if it differs from `result`, as after an assignment to an item."""
         check, expected = self._import_check, None if is_cleared else self._client_results.get(function, {}).get(call)
-        if expected is None or compute_digest([result], check.directories) == expected.digest:
+        if expected is None:
             return result
-        has_summary = expected.summary is not None and check.has_summary(result, expected.summary)
+        has_equal_digest = compute_digest([result], check.directories) == expected.digest
+        has_equal_sentinels = expected.sentinel_names in (None, list_sentinel_names(result, check.sentinels))
+        if has_equal_digest and has_equal_sentinels:
+            return result
+        has_summary = (
+            has_equal_sentinels and expected.summary is not None and check.has_summary(result, expected.summary)
+        )
         if not has_summary:
             check.require_hash_secret(f"the cached result of {_get_name(function)}")
         if expected.values:
             if expected.digest:  # The merged result is part of the initial state from now on.
-                values = (self._merge_result(function, result, expected.values[0]),)
+                values = (self._merge_result(function, result, expected.values[0], has_equal_sentinels),)
                 expected = self._client_results[function][call] = expected._replace(digest=b"", values=values)
             return expected.values[0]
         if not has_summary:
             raise self._build_refusal(function)
         return result
 
-    def _merge_result(self, function: Any, own: Any, client: Any) -> Any:
+    def _merge_result(self, function: Any, own: Any, client: Any, keeps_own_parts: bool) -> Any:
         snapshot = self._snapshot
         earlier_changes = set(snapshot.list_changed_records() if snapshot else ())
-        result = self._import_check.create_merger().merge_values(own, client)
-        if any(type(part) is OmittedValue for part in list_reachable_objects(result)):
+        result = self._import_check.create_merger().merge_values(own, client) if keeps_own_parts else client
+        if any(issubclass(type(part), OmittedValue) for part in list_reachable_objects(result)):
             raise self._build_refusal(function)
         if snapshot is not None:
             generator_count, parts = len(snapshot.generator_records), [result]

@@ -23,7 +23,7 @@ from numba._helperlib import (  # type: ignore[attr-defined]
     rnd_set_state,
 )
 from numba.extending import overload
-from numpy.random import _mt19937, bit_generator, mtrand
+from numpy.random import _mt19937, _philox, bit_generator, mtrand
 
 from livehist.environment.library_patches import replace_attributes
 from livehist.model.chunks import Chunk
@@ -107,6 +107,19 @@ def _record_legacy_seed(seed: Any) -> int:
     return operator.index(seed)
 
 
+class _PhiloxType(type(np.random.Philox)):  # type: ignore[misc]
+    def __instancecheck__(cls, value: object) -> bool:
+        return isinstance(value, _philox.Philox)
+
+
+class Philox(_philox.Philox, metaclass=_PhiloxType):
+    """Stands for numpy's class, whose `key` and `counter` bypass the `SeedSequence`. Instances are of numpy's."""
+
+    def __new__(cls, seed: Any = None, counter: Any = None, key: Any = None) -> Any:
+        _explicit_seeds.update([] if counter is None and key is None else [hash(repr((counter, key)))])
+        return _philox.Philox(seed, counter, key) if cls is Philox else super().__new__(cls)
+
+
 def take_explicit_seeds() -> set[int]:
     """Return a hash of each seed that was given to a generator of Python or numpy since the last call."""
     seeds = _explicit_seeds.copy()
@@ -118,6 +131,7 @@ def install_entropy_source() -> None:
     _ENTROPY_SOURCE.set_seed(secrets.token_bytes(16))
     replace_attributes({(bit_generator, "_coerce_to_uint32_array"): _record_entropy})
     replace_attributes({(_mt19937, "operator"): SimpleNamespace(index=_record_legacy_seed)})
+    replace_attributes({(np.random, "Philox"): Philox})
     original_seed = random.seed
     replace_attributes({(random.Random, "seed"): _seed_from_entropy_source})
     replace_attributes({(random, "seed"): random._inst.seed, (bit_generator, "randbits"): _ENTROPY_SOURCE.draw_bits})

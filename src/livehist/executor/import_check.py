@@ -27,6 +27,7 @@ from livehist.shipping.expected_import import get_package_version, list_package_
 from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
+from livehist.shipping.sentinels import find_sentinels
 from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 from livehist.system.hash_secret import get_hash_secret
@@ -63,6 +64,7 @@ class ImportCheck:
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []
         self._values: dict[Variable, Any] = {}
+        self.sentinels: dict[int, Variable] = {}
         self.package_names = list_package_names(self._expected.module_names)
         self.directories = [
             *map(os.fsdecode, self._expected.directories),
@@ -115,6 +117,7 @@ class ImportCheck:
         expectations = {Variable(item.module_name, item.path): item for item in self._expected.variables}
         self._values = {key: all_values.get(key, _MISSING) for key in expectations if key.module_name in sys.modules}
         self._replacements, self.cached_functions = {}, []
+        self.sentinels = find_sentinels({key: item for key, item in self._values.items() if expectations[key].is_named})
         unchecked = [variable for variable in self._values if not expectations[variable].has_value]
         differences = [
             variable

@@ -3,12 +3,13 @@
 import dis
 import functools
 import re
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
 from livehist.executor import state_records as records
 from livehist.executor.snapshot import Snapshot
+from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.local_modules import iter_code_objects
 
 _MISSING = object()
@@ -100,8 +101,11 @@ def _find_initial_values(instance_type: type, snapshot: Snapshot) -> dict[str, A
     return {name[1:]: value for name, value in values.items() if name in names and name[0] == "." and _is_unset(value)}
 
 
-def list_lazy_variables(snapshot: Snapshot, explicit_names: Container[str]) -> list[LazyVariable]:
+def list_lazy_variables(snapshot: Snapshot, artifact: AnalysisArtifact) -> list[LazyVariable]:
     """Return the client's variables that the analysis's code assigns, and that no longer are None, False or zero."""
+    explicit_names = set(artifact.explicit_names)
+    if artifact.format_version == FIRST_CHECKED_FORMAT_VERSION:  # It does not distinguish attributes.
+        explicit_names |= {f".{name}" for name in explicit_names}
     record_by_id = {id(record.owner): record for record in snapshot.origins if isinstance(record, records.DictRecord)}
     functions = [record.owner for record in snapshot.origins if type(record.owner) is FunctionType]
     writers = [function for function in functions if dis.opmap["STORE_GLOBAL"] in function.__code__.co_code[::2]]
@@ -111,6 +115,7 @@ def list_lazy_variables(snapshot: Snapshot, explicit_names: Container[str]) -> l
         if (record := record_by_id.get(key)) is not None
         for name in sorted(_list_lazy_names(item for item in functions if id(item.__globals__) == key))
         if name in record.saved and (snapshot.origins[record].is_pickled or (key, name) in snapshot.client_bindings)
+        if (name if snapshot.origins[record].is_pickled else f".{name}") not in explicit_names
     ]
     find_initial_values = functools.cache(lambda instance_type: _find_initial_values(instance_type, snapshot))
     attributes = [
@@ -118,6 +123,8 @@ def list_lazy_variables(snapshot: Snapshot, explicit_names: Container[str]) -> l
         for key, instance_type in snapshot.type_by_dict_id.items()
         if (record := record_by_id.get(key)) is not None and snapshot.origins[record].is_pickled
         for name, value in find_initial_values(instance_type).items()
+        if f".{name}" not in explicit_names
     ]
-    candidates = [variable for variable in (*variables, *attributes) if variable.name not in explicit_names]
-    return [variable for variable in candidates if not _is_unset(variable.record.saved.get(variable.name))]
+    return [
+        variable for variable in (*variables, *attributes) if not _is_unset(variable.record.saved.get(variable.name))
+    ]

@@ -101,8 +101,9 @@ class AnalysisLoader:
     def is_seeded_per_chunk(self, generator: Any) -> bool:
         return any(generator in snapshot for snapshot in self._function_caches.list_snapshots())
 
-    def reset_streams(self) -> None:
+    def reset_streams(self, seed: bytes | None = None) -> None:
         """Like `reset_state`, but keep all changes except the random numbers that were drawn."""
+        self._seed = seed or self._seed
         self.snapshot.restore_state(())
         self._start_streams()
 

@@ -34,9 +34,9 @@ _MAX_DEPTH = 8
 _MAX_TIMESTAMP_AGE_SECONDS = 30 * 86_400
 _CONFIRMATION_COUNT = 5  # A rounded timing can differ in one probe by chance.
 
-# A record, and the key of one of its entries or `_ALL_ENTRIES`.
+# A record, and the key of one of its entries or `ALL_ENTRIES`.
 _Entry = tuple[Record, Any]
-_ALL_ENTRIES = object()
+ALL_ENTRIES = object()
 _Digests = dict[tuple[Any, ...], bytes]  # By the path of an output.
 _KeysByRecord = dict[Record, set[Any]]
 _ExtremumKey = tuple[tuple[Any, ...], bool]  # The path of a `Max` or `Min` in the outputs, and whether it is a `Max`.
@@ -118,24 +118,24 @@ def _clear_extremum(record: Record, keys: set[Any], is_maximum: bool) -> float:
 
 
 def _get_entry_key(record: Record, key: Any) -> Any:
-    return key if isinstance(record, records.MappingRecord) else _ALL_ENTRIES
+    return key if isinstance(record, records.MappingRecord) else ALL_ENTRIES
 
 
 def _list_prefilled_keys(record: Record, snapshot: Snapshot) -> list[Any]:
     if _has_grown(record, snapshot):
-        return [_ALL_ENTRIES]
+        return [ALL_ENTRIES]
     if isinstance(record, records.MappingRecord):
         keys = records.list_changed_keys(record.saved, contents := record.read_contents())
         return [key for key in keys if _is_prefilled(record.saved.get(key), contents.get(key))]
     if isinstance(record, records.CollectionRecord):
         pairs = zip(record.saved, record.read_contents(), strict=False)
-        return [_ALL_ENTRIES] if any(old is not new and _is_prefilled(old, new) for old, new in pairs) else []
-    return [_ALL_ENTRIES] if _has_entries(record.saved) else []
+        return [ALL_ENTRIES] if any(old is not new and _is_prefilled(old, new) for old, new in pairs) else []
+    return [ALL_ENTRIES] if _has_entries(record.saved) else []
 
 
 def _read_entry(record: Record, key: Any) -> tuple[Any, Any]:
     """Return the saved and the current value."""
-    if key is _ALL_ENTRIES:
+    if key is ALL_ENTRIES:
         return record.saved, record.owner
     return record.saved[key], record.read_contents().get(key)
 
@@ -161,7 +161,7 @@ def _iter_output_nodes(value: Any, path: tuple[Any, ...] = ()) -> Iterator[tuple
             yield from _iter_output_nodes(item, (*path, key))
 
 
-def _compute_leaf_digests(outputs: Any) -> _Digests:
+def compute_leaf_digests(outputs: Any) -> _Digests:
     nodes = _iter_output_nodes(outputs)
     return {path: compute_digest(value if is_leaf else len(value)) for path, value, is_leaf in nodes}
 
@@ -193,7 +193,7 @@ def _holds_object(value: Any, target: object) -> bool:
     return value is target or (not isinstance(value, type) and get_attribute_dict(value) is target)
 
 
-def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0) -> str:
+def describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0) -> str:
     """Return an expression such as `totals['dy']` or `processor.cutflow`."""
     for function in (other.owner for other in snapshot.origins if type(other.owner) is FunctionType):
         code = function.__code__
@@ -203,14 +203,14 @@ def _describe_entry(record: Record, key: Any, snapshot: Snapshot, depth: int = 0
             if value is record.owner:
                 return name
     parents = (
-        _describe_entry(other, other_key, snapshot, depth + 1)
+        describe_entry(other, other_key, snapshot, depth + 1)
         for other in snapshot.origins
         if isinstance(other, records.MappingRecord) and depth < _MAX_DEPTH
         for other_key, value in other.saved.items()
         if other_key != "__dict__" and _holds_object(value, record.owner)
     )
     owner_name = next(parents, "")
-    if key is _ALL_ENTRIES:
+    if key is ALL_ENTRIES:
         return owner_name or f"a {type(record.owner).__qualname__}"
     if isinstance(record, records.DictRecord) and id(record.owner) not in snapshot.attribute_dict_ids:
         return f"{owner_name}[{key!r}]"
@@ -260,7 +260,7 @@ class PrefilledStateGuard:
         self._has_lazy_variables = variable_count > 0
         if not variable_count:
             return outputs
-        digests = _compute_leaf_digests(outputs)
+        digests = compute_leaf_digests(outputs)
         with discard_printed_text():
             for index in range(variable_count):
                 self._probe_lazy_variable(index, run_chunk, reset_state, digests)
@@ -270,7 +270,7 @@ class PrefilledStateGuard:
     def _list_lazy_variables(self) -> list[LazyVariable]:
         """Loading the analysis again replaces its snapshot, but keeps the order of these."""
         if self._lazy_variables[0] is not (snapshot := self._loader.snapshot):
-            self._lazy_variables = snapshot, list_lazy_variables(snapshot, self._loader.artifact.explicit_names)
+            self._lazy_variables = snapshot, list_lazy_variables(snapshot, self._loader.artifact)
         return self._lazy_variables[1]
 
     def _probe_lazy_variable(
@@ -283,10 +283,10 @@ class PrefilledStateGuard:
             if first is None or first == expected:
                 return
             reset_state()
-            if not (expected := _select_differences(expected, _compute_leaf_digests(run_chunk()), first)):
+            if not (expected := _select_differences(expected, compute_leaf_digests(run_chunk()), first)):
                 return
         raise AnalysisRefusedError(
-            f"its first call sets {_describe_entry(variable.record, variable.name, snapshot)}, which was already set "
+            f"its first call sets {describe_entry(variable.record, variable.name, snapshot)}, which was already set "
             "at submission, for example by a trial call, and gives other outputs. Submit a new processor, run its "
             "cell again or call importlib.reload on its module. Assign a setting in the script or the constructor."
         )
@@ -296,7 +296,7 @@ class PrefilledStateGuard:
         variable.record.owner[variable.name] = variable.initial_value
         try:
             with self._loader.input_guard.forget_refusals():
-                digests = _compute_leaf_digests(run_chunk())
+                digests = compute_leaf_digests(run_chunk())
         except Exception:  # The client has to provide the value.
             return None
         return None if variable.record.owner.get(variable.name) is variable.initial_value else digests
@@ -359,7 +359,7 @@ class PrefilledStateGuard:
         if new_number in limits:
             return None
         return {
-            _describe_entry(record, _get_entry_key(record, key), self._loader.snapshot)
+            describe_entry(record, _get_entry_key(record, key), self._loader.snapshot)
             for record, keys in keys_by_record.items()
             if new_number != number
             for key in keys & _find_number(record, new_number)
@@ -392,11 +392,11 @@ class PrefilledStateGuard:
             if _has_grown(record, snapshot) and (
                 snapshot.origins[record] is Origin.CLIENT or _has_entries(record.saved)
             ):
-                raise _build_refusal({_describe_entry(record, _ALL_ENTRIES, snapshot)})
+                raise _build_refusal({describe_entry(record, ALL_ENTRIES, snapshot)})
             for key, item in record.saved.items() if isinstance(record, records.DictRecord) else ():
                 is_unchanged = dict.get(value, key) is item and id(item) not in changed_ids
                 if is_unchanged and isinstance(item, numbers.Number | np.ndarray | list | set) and _has_entries(item):
-                    raise _build_refusal({_describe_entry(record, key, snapshot)})
+                    raise _build_refusal({describe_entry(record, key, snapshot)})
 
     def _find_entries(self) -> dict[_Entry, str]:
         """Return the name of each prefilled entry that the last call has modified, unless it has been accepted."""
@@ -404,12 +404,12 @@ class PrefilledStateGuard:
         self._accepted_entries = {entry for entry in self._accepted_entries if entry[0] in snapshot.origins}
         for record in self._loader.list_changed_records():
             is_pickled = snapshot.origins[record].is_pickled
-            if (is_pickled or snapshot.client_bindings) and (record, _ALL_ENTRIES) not in self._accepted_entries:
+            if (is_pickled or snapshot.client_bindings) and (record, ALL_ENTRIES) not in self._accepted_entries:
                 keys = _list_prefilled_keys(record, snapshot)
                 entries.update(
                     (record, key) for key in keys if is_pickled or (id(record.owner), key) in snapshot.client_bindings
                 )
-        names = {entry: _describe_entry(*entry, snapshot) for entry in entries - self._accepted_entries}
+        names = {entry: describe_entry(*entry, snapshot) for entry in entries - self._accepted_entries}
         self._accepted_entries.update(entry for entry, name in names.items() if name in self._accepted_names)
         return {entry: name for entry, name in names.items() if name not in self._accepted_names}
 
@@ -417,23 +417,23 @@ class PrefilledStateGuard:
         self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any, names: set[str]
     ) -> Any:
         """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
-        expected = _compute_leaf_digests(outputs)
+        expected = compute_leaf_digests(outputs)
         for _ in range(_CONFIRMATION_COUNT):
             self._carry_over_entries(list(self._find_entries()))
             try:
-                carried = _compute_leaf_digests(run_chunk())
+                carried = compute_leaf_digests(run_chunk())
             except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.
                 carried = expected
             reset_state()
-            repeated = _compute_leaf_digests(outputs := run_chunk())
+            repeated = compute_leaf_digests(outputs := run_chunk())
             if not (expected := _select_differences(expected, repeated, carried)):
                 return outputs
         raise _build_refusal(names)
 
     def _carry_over_entries(self, entries: list[_Entry]) -> None:
         """Reset all state except `entries`."""
-        contents = {record: record.read_contents() for record, key in entries if key is not _ALL_ENTRIES}
-        self._loader.restore_records(kept_records={record for record, key in entries if key is _ALL_ENTRIES})
+        contents = {record: record.read_contents() for record, key in entries if key is not ALL_ENTRIES}
+        self._loader.restore_records(kept_records={record for record, key in entries if key is ALL_ENTRIES})
         for record, values in contents.items():
             carried = {key: values[key] for other, key in entries if other is record and key in values}
             record.write_contents(record.saved | carried)

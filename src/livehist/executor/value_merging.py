@@ -20,7 +20,7 @@ from livehist.executor.object_graph import _get_slot_descriptors
 from livehist.executor.state_records import SlotRecord
 from livehist.outputs.user_instances import is_histogram_class
 from livehist.shipping.aliases import SCALAR_TYPES, build_view_reductions
-from livehist.shipping.client_caches import OmittedValue
+from livehist.shipping.client_caches import OmittedTable, OmittedValue
 from livehist.shipping.expected_import import get_library_name
 from livehist.shipping.pickling import is_importable
 from livehist.shipping.value_digests import compute_digest
@@ -119,6 +119,8 @@ class ValueMerger:
             return self._results[id(client)][1]
         if type(own) is type(client) and type(own) in SCALAR_TYPES and own == client:
             return client  # Its container stays unmodified.
+        if type(client) is OmittedTable:
+            return own if client.summary == client.summarize_table(own) else client
         if type(client) is OmittedValue:
             summary = summarize_value(own, self._directories, self._package_names)
             return own if own is not _MISSING and are_equal_summaries(client.summary, summary) else client

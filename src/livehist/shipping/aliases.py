@@ -5,8 +5,10 @@ import enum
 import gc
 import itertools
 import logging
+import threading
 from collections import deque
 from collections.abc import Container, Iterable, Iterator
+from contextvars import ContextVar
 from types import FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -16,7 +18,7 @@ from numpy.lib.array_utils import byte_bounds
 from livehist.outputs.user_instances import is_histogram_class
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
-_CONTAINER_TYPES = (bytearray, deque, dict, list, np.ndarray, set, SimpleNamespace)
+_CONTAINER_TYPES = (bytearray, ContextVar, deque, dict, list, np.ndarray, set, SimpleNamespace, threading.local)
 _SHARED_TYPES = (FrameType, logging.Logger, ModuleType, type)
 
 
@@ -103,6 +105,7 @@ class AliasFinder:
             id(item): item
             for item in objects
             if isinstance(item, _CONTAINER_TYPES)
+            or type(item) is object
             or is_histogram_class(type(item))
             or (type(item).__module__ in module_names and not isinstance(item, enum.Enum | type))
         }

@@ -20,8 +20,9 @@ from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
 from livehist.shipping.expected_import import get_package_version
+from livehist.shipping.explicit_settings import list_explicit_names
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
-from livehist.shipping.library_settings import add_library_settings, list_explicit_names, list_pandas_options
+from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
@@ -100,7 +101,7 @@ def build_bundle(
         ),
         bool(caches),
         list_pandas_options(collector.list_libraries()),
-        list_explicit_names(pickler.strings),
+        list_explicit_names(list_explicit_settings(), pickler, changes.expected_import.module_names),
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]

@@ -1,12 +1,17 @@
 """The entries of the client's `functools.cache` and `lru_cache` functions, which a new call may not reproduce."""
 
 import gc
+import importlib
 import os
+import sys
+import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, list_reachable_objects
 from livehist.shipping.artifact import ValueSummary
@@ -15,17 +20,21 @@ from livehist.shipping.expected_import import (
     MAX_TOTAL_VALUE_BYTES,
     MAX_VALUE_BYTES,
     get_library_name,
+    get_package_version,
     list_package_names,
 )
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
-from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_importable
+from livehist.shipping.pickling import AnalysisPickler, AnalysisUnpickler, CachedFunction, is_importable
+from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
 from livehist.shipping.value_digests import compute_digest
 from livehist.shipping.value_summaries import summarize_value
 
 Reductions = dict[int, tuple[Any, ...]]  # By ID.
 
 _MAX_PART_BYTES = 64 << 10
+_MAX_UNCOMPRESSED_BYTES = 128 << 20  # Each executor holds a second copy.
+_MAX_COMPRESSED_COUNT = 16  # Per result. Each attempt may take 50 ms.
 MAX_ENTRY_COUNT = 1000  # Per function. A larger cache is a memo of a computation, not a configuration.
 
 
@@ -33,13 +42,14 @@ class ClientResult(NamedTuple):
     """`values` holds the result if it could be shipped. With `is_linked`, it shares objects with other shipped state.
 
     Without `values`, an executor's result must have `summary` or, if that is None, `digest`.
-    Stored queries refer to `Call`, and to this module's classes and `_find_cached_function`, by their names.
+    Stored queries refer to `Call`, and to this module's classes and functions, by their names.
     """
 
     digest: bytes
     summary: ValueSummary | None
     values: tuple[Any, ...]
     is_linked: bool
+    sentinel_names: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -47,6 +57,15 @@ class OmittedValue:
     """Stands for a part of a result that is large or cannot be pickled. An executor's own part must have `summary`."""
 
     summary: ValueSummary
+
+
+@dataclass(frozen=True)
+class OmittedTable(OmittedValue):
+    """A table that another version of pandas has pickled. An executor's own must have the same text."""
+
+    @staticmethod
+    def summarize_table(table: Any) -> ValueSummary:
+        return ValueSummary(compute_digest(table.to_csv(float_format="%.12g")) if _is_table(table) else b"", b"")
 
 
 class ClientCache(NamedTuple):
@@ -119,6 +138,42 @@ def _pickle_value(value: Any, max_bytes: int, reductions: Reductions | None = No
         return b""
 
 
+def _is_table(value: Any) -> bool:
+    return (pandas := sys.modules.get("pandas")) is not None and type(value) in (pandas.DataFrame, pandas.Series)
+
+
+def _load_table(content: bytes, pandas_version: str, summary: ValueSummary) -> Any:
+    importlib.import_module("pandas")
+    is_readable = get_package_version("pandas") == pandas_version
+    return AnalysisUnpickler(content).load() if is_readable else OmittedTable(summary)
+
+
+def _reduce_tables(result: Any) -> Reductions:
+    """Only the same version of pandas reads its pickles reliably, and a query may require another."""
+    return {
+        id(table): (_load_table, (content, get_package_version("pandas"), OmittedTable.summarize_table(table)))
+        for table in filter(_is_table, list_reachable_objects(result))
+        if (content := _pickle_value(table, MAX_VALUE_BYTES))
+    }
+
+
+def _decompress_array(content: bytes, dtype: Any, shape: tuple[int, ...]) -> Any:
+    return np.frombuffer(bytearray(zlib.decompress(content)), dtype).reshape(shape)
+
+
+def _compress_array(array: Any) -> bytes:
+    """Return no bytes unless they fit into `MAX_VALUE_BYTES`, as for a buffer of which a trial call used a part."""
+    if type(array) is not np.ndarray or array.dtype.kind not in "biufc" or not array.flags.carray:
+        return b""
+    if array.nbytes > _MAX_UNCOMPRESSED_BYTES:
+        return b""
+    compressor, content, data = zlib.compressobj(), b"", array.reshape(-1).view(np.uint8)
+    for start in range(0, len(data), MAX_VALUE_BYTES):
+        if len(content := content + compressor.compress(data[start : start + MAX_VALUE_BYTES].data)) > MAX_VALUE_BYTES:
+            return b""
+    return content + compressor.flush()
+
+
 def _list_large_parts(result: Any, package_names: Collection[str]) -> list[Any]:
     """Return the objects of installed packages in `result` that are large or cannot be pickled."""
     parts, level, visited_ids = [], [result], set[int]()
@@ -168,11 +223,18 @@ def find_client_caches(
         is_pickled = id(result) in pickler.objects
         content = b"" if is_pickled else _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes))
         if not (is_pickled or content):
-            omissions[position] = {
-                id(part): (OmittedValue, (summarize_value(part, directories, package_names),))
-                for part in _list_large_parts(result, package_names)
+            large_parts = _list_large_parts(result, package_names)
+            summaries = {
+                id(part): (OmittedValue, (summarize_value(part, directories, package_names),)) for part in large_parts
             }
-            content = _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position])
+            arrays = {
+                id(part): (_decompress_array, (compressed, part.dtype, part.shape))
+                for part in large_parts[:_MAX_COMPRESSED_COUNT]
+                if (compressed := _compress_array(part))
+            }
+            for omissions[position] in (summaries | arrays, summaries):
+                if content := _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position]):
+                    break
         if is_pickled or (content and not any(text in content for text in secrets)):
             free_bytes -= len(content)
             has_paths = any(
@@ -186,7 +248,11 @@ def find_client_caches(
                 [] if position in omissions else shipped_parts[position]
             )  # Only a call completes it.
     owner_counts = Counter(id(part) for parts in shipped_parts.values() for part in parts)
-    caches = [ClientCache(reference, []) for _, reference in functions]
+    caches, tables = [ClientCache(reference, []) for _, reference in functions], Reductions()
+    named_variables = (
+        Variable(item.module_name, item.path) for item in changes.expected_import.variables if item.is_named
+    )
+    sentinels = find_sentinels({variable: changes.used_values[variable] for variable in named_variables})
     for position, (index, call, result) in enumerate(entries):
         parts = shipped_parts.get(position, [])
         is_linked = any(id(part) in pickler.objects or owner_counts[id(part)] > 1 for part in parts)
@@ -195,8 +261,12 @@ def find_client_caches(
             None if has_overrides else summarize_value(result, directories, package_names),
             (result,) if is_linked or (position in shipped_parts and not has_overrides) else (),
             is_linked,
+            list_sentinel_names(result, sentinels),
         )
+        tables |= _reduce_tables(result) if description.values and not is_linked else {}
         caches[index].results.append((call, description))
     kept_ids = pickler.objects.keys() | owner_counts.keys()
     reductions = {key: item for items in omissions.values() for key, item in items.items() if key not in kept_ids}
+    reductions = {key: item for key, item in tables.items() if key not in pickler.objects} | reductions
+    reductions |= {key: (Variable.get_value, (variable,)) for key, variable in sentinels.items()}
     return [cache for cache in caches if cache.results], reductions

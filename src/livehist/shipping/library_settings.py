@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options
+from livehist.shipping.explicit_settings import Setting, iter_settings
 from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import is_importable
@@ -37,14 +38,13 @@ class _Target(NamedTuple):
 class _Statements(NamedTuple):
     """What a source assigns, the dotted names that its imports bind, and the arguments of its `%run` commands.
 
-    `explicit_names` are the names and attributes to which its top level assigns other than None, False or zero.
     `aliases` are the dotted names that it assigns to plain ones.
     """
 
     targets: list[_Target]
     imports: dict[str, tuple[str, ...]]
     script_paths: list[str]
-    explicit_names: set[str]
+    settings: set[Setting]
     aliases: dict[str, tuple[str, ...]]
 
 
@@ -70,23 +70,6 @@ def _list_updated_keys(call: ast.Call) -> list[Any]:
     return [] if None in keys else keys
 
 
-def _iter_explicit_names(parent: ast.AST) -> Iterator[str]:
-    for node in ast.iter_child_nodes(parent):
-        if isinstance(node, ast.Assign | ast.AnnAssign):
-            if node.value is None or (isinstance(node.value, ast.Constant) and not node.value.value):
-                continue
-            for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
-                for item in getattr(target, "elts", [target]):
-                    yield getattr(item, "id", None) or getattr(item, "attr", "")
-        elif not isinstance(node, ast.AsyncFunctionDef | ast.ClassDef | ast.FunctionDef | ast.expr):
-            yield from _iter_explicit_names(node)
-        elif isinstance(node, ast.FunctionDef):  # Such as `processor.scale = 2` in `main`.
-            for part in ast.walk(node):
-                match part:
-                    case ast.Attribute(value=ast.Name(id=owner), attr=name, ctx=ast.Store()) if owner != "self":
-                        yield name
-
-
 @functools.lru_cache(maxsize=4096)
 def _parse_statements(source: str) -> _Statements:
     statements, targets = _Statements([], {}, [], set(), {}), []
@@ -95,7 +78,7 @@ def _parse_statements(source: str) -> _Statements:
             tree = ast.parse(source)
     except (SyntaxError, ValueError):  # It has not run.
         return statements
-    statements.explicit_names.update(_iter_explicit_names(tree))
+    statements.settings.update(iter_settings(tree))
     for node in ast.walk(tree):
         match node:
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store() | ast.Del()):
@@ -116,7 +99,7 @@ def _parse_statements(source: str) -> _Statements:
                 statements.script_paths.extend(texts[0].split() if magic_name == "run" else ())
                 for nested in map(_parse_statements, map(str.strip, texts)):
                     targets += nested.targets
-                    statements.explicit_names.update(nested.explicit_names)
+                    statements.settings.update(nested.settings)
                     statements.imports.update(nested.imports)
                     statements.aliases.update(nested.aliases)
             case ast.Import(names=aliases):
@@ -219,9 +202,5 @@ def list_pandas_options(libraries: Container[str]) -> dict[str, str]:
     return {key: repr(value) for key, value in options if _is_literal(value) and not key.startswith(ignored_prefixes)}
 
 
-def list_explicit_names(shipped_names: Container[str]) -> list[str]:
-    """Return those of `shipped_names` that the script or notebook sets itself, as opposed to a trial call."""
-    all_statements = _iter_statements(vars(sys.modules["__main__"]))
-    return sorted(
-        {name for statements in all_statements for name in statements.explicit_names if name in shipped_names}
-    )
+def list_explicit_settings() -> set[Setting]:
+    return {item for statements in _iter_statements(vars(sys.modules["__main__"])) for item in statements.settings}

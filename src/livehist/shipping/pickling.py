@@ -9,7 +9,10 @@ import pickle
 import random
 import re
 import sys
+import threading
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
 from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
@@ -111,6 +114,23 @@ def _reduce_archive(archive: Any) -> tuple[Any, ...]:
     """The result of `np.load` for an .npz file holds that file open."""
     np.savez(file := io.BytesIO(), **archive)
     return _rebuild_archive, (file.getvalue(), archive.allow_pickle)
+
+
+def get_context_values(variable: ContextVar[Any]) -> dict[str, Any]:
+    """Return the "default" of `variable` and its "value" in the current context, as far as it has them."""
+    values = {}
+    with suppress(LookupError):
+        values["default"] = Context().run(variable.get)
+    if (value := variable.get(values)) is not values:
+        values["value"] = value
+    return values
+
+
+def _rebuild_context_variable(name: str, values: dict[str, Any]) -> ContextVar[Any]:
+    variable = ContextVar(name, default=values["default"]) if "default" in values else ContextVar(name)
+    if "value" in values:
+        variable.set(values["value"])
+    return variable
 
 
 def _compile_signatures(dispatcher: Any, signatures: list[Any]) -> None:
@@ -220,6 +240,10 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _rebuild_cached_property, (value.func, value.attrname)
         elif type(value) is getattr(sys.modules.get("numba.core.serialize"), "_CustomPickled", None):
             return type(value), (value.ctor, value.states)  # numba's pickler would give a ufunc its own globals.
+        elif type(value) is ContextVar:
+            return _rebuild_context_variable, (value.name, get_context_values(value))
+        elif type(value) is threading.local:  # Another thread would construct a subclass, from unknown arguments.
+            return threading.local, (), vars(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
         return self._reductions.get(id(value), NotImplemented)

@@ -18,6 +18,7 @@ import sys
 import tempfile
 import threading
 import traceback
+from collections import ChainMap
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -28,11 +29,12 @@ from typing import Any, NamedTuple
 from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
 from livehist.shipping.bundle_files import BundleFiles
 from livehist.shipping.local_modules import get_module_name, is_local_path, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.query_environment import Variables
+from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
 from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
@@ -74,6 +76,7 @@ class _Request(NamedTuple):
     withheld_names: frozenset[str]
     directories: frozenset[str]
     digests: tuple[tuple[Variable, bytes], ...]
+    sentinel_names: tuple[tuple[str, ...], ...]  # For each item of `digests`.
     overrides: tuple[tuple[str, str | None], ...] = ()
     constants: frozenset[Variable] | None = None
 
@@ -106,6 +109,19 @@ def _record_opened_paths(paths: list[str], directory: str) -> None:
     builtins.open = io.open = functools.wraps(original)(open_file)
 
 
+def _record_temporary_names() -> set[str]:
+    """Return a set that gets, for each later file or directory of `tempfile`, a pattern of its path in any process."""
+
+    def record_path(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
+            head, _, tail = os.fsdecode(arguments[0]).rpartition(os.fsdecode(sys._getframe(1).f_locals["name"]))
+            patterns.add(rf"{re.escape(head)}\w{{8}}{re.escape(tail)}")
+
+    patterns: set[str] = set()
+    sys.addaudithook(record_path)
+    return patterns
+
+
 def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
     packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
     packages |= _stateful_packages
@@ -121,7 +137,9 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     sys.dont_write_bytecode = True
     del sys.argv[1:]
     digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {})
+    sentinel_names, sentinels = dict(zip(digests, request.sentinel_names, strict=True)), dict[int, Variable]()
     _record_opened_paths(comparison.opened_paths, directory)
+    temporary_patterns = _record_temporary_names()
 
     def is_different(variable: Variable, value: Any) -> bool:
         if value is client_values[variable]:
@@ -130,7 +148,17 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         if isinstance(value, str | Path) and "-packages/" in str(value) and directory not in str(value):
             return str(value) != str(client_values[variable])  # Digests omit the installation, which is the same here.
         _evaluate_cached_properties(value, client_values[variable])
-        return digests[variable] != variable.compute_digest(value, [directory, *request.directories])
+        digest = variable.compute_digest(value, [directory, *request.directories])
+        return digests[variable] != digest or sentinel_names[variable] != list_sentinel_names(value, sentinels)
+
+    def has_temporary_path(variable: Variable, value: Any) -> bool:
+        """Return whether only the generated names of `tempfile` differ. Each executor needs its own."""
+        pair = [value, client_values[variable]]
+        parts = gc.get_referents(pair, *list_reachable_objects(pair)) if temporary_patterns else []
+        texts = {str(part) for part in parts if isinstance(part, str | Path)}
+        paths = {match for text in texts for pattern in temporary_patterns for match in re.findall(pattern, text)}
+        directories = [directory, *request.directories, *paths]
+        return bool(paths) and len({variable.compute_digest(item, directories) for item in pair}) == 1
 
     for name in request.module_names:
         with suppress(Exception, SystemExit):  # The analysis may never import it.
@@ -138,7 +166,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             for variable, value in iter_variables(name):
                 is_assignable = request.constants is None or variable in request.constants
                 literal = client_values.get(variable)
-                if is_assignable and _is_scalar_literal(literal) and is_different(variable, value):
+                is_assignable &= _is_scalar_literal(literal)
+                if is_assignable and is_different(variable, value) and not has_temporary_path(variable, value):
                     variable.set_value(literal)
                     comparison.constants.add(variable)
     for name in sorted(request.required_names):
@@ -146,8 +175,10 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     comparison.module_names.extend(filter(sys.modules.__contains__, request.module_names))
     for name in request.withheld_names & os.environ.keys():
         comparison.environment[name] = compute_digest(os.environ[name], [directory, *request.directories])
-    for name in comparison.module_names:
-        values = dict(iter_variables(name))
+    values_by_module = {name: dict(iter_variables(name)) for name in comparison.module_names}
+    all_values = ChainMap(*values_by_module.values())
+    sentinels |= find_sentinels({variable: all_values[variable] for variable in digests if variable in all_values})
+    for name, values in values_by_module.items():
         prefixes: tuple[str, ...] = ()  # The members of a definition that differs are not compared.
         for variable in dict.fromkeys([*(variable for variable in digests if variable.module_name == name), *values]):
             if variable.path.startswith(prefixes):
@@ -155,6 +186,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             if variable not in digests:
                 comparison.other_variables.append(variable)
             elif variable not in values or variable in comparison.constants or is_different(variable, values[variable]):
+                if variable in values.keys() - comparison.constants and has_temporary_path(variable, values[variable]):
+                    continue
                 prefixes += (f"{variable.path}.",)
                 # A reload leaves the definitions that an edit has removed in the client's module.
                 if variable in values or not variable.is_defined_as(client_values[variable]) or "." in variable.path:
@@ -256,7 +289,7 @@ def compare_with_import(
                 f"importing {name} submits an analysis that needs {name}, so every worker would submit it again; "
                 'move the submission under `if __name__ == "__main__":`'
             )
-    directories = list_client_directories(files)
+    directories, sentinels = list_client_directories(files), find_sentinels(values)
     request = _Request(
         tuple(files.digests.items()),
         tuple(module_names),
@@ -264,6 +297,7 @@ def compare_with_import(
         frozenset(withheld_names),
         directories,
         tuple((variable, variable.compute_digest(value, directories)) for variable, value in values.items()),
+        tuple(list_sentinel_names(value, sentinels) for value in values.values()),
     )
     comparison = _run_comparison(request, files.contents, values)
     if overrides:

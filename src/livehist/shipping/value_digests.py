@@ -7,8 +7,10 @@ import argparse
 import dis
 import functools
 import re
+import threading
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextvars import ContextVar
 from pathlib import PurePath
 from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
@@ -16,7 +18,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from livehist.shipping.pickling import is_importable, list_global_generators
+from livehist.shipping.pickling import get_context_values, is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
@@ -111,6 +113,10 @@ def _list_parts(value: Any) -> Sequence[Any]:
             return [value.pattern, value.flags]
         case Collection() if type(value).__module__.startswith("numba.typed."):  # Its attributes hold only an address.
             return list(value.items() if hasattr(value, "items") else value)
+        case threading.local():
+            return [vars(value)]
+        case ContextVar():
+            return [value.name, get_context_values(value)]
         case CodeType():
             return [_describe_instructions(value), value.co_consts]
         case CellType():
