@@ -8,6 +8,8 @@ the processor first uses it.
 import copy
 import functools
 import json
+import re
+import urllib.parse
 import weakref
 from collections import UserDict
 from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
@@ -22,6 +24,7 @@ from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
 from coffea.nanoevents.util import tuple_to_key
 
+from livehist.errors import InvalidRequestError
 from livehist.events.columns import ChunkColumns
 from livehist.events.forms import describe_computed_field
 from livehist.events.lazy_record import FieldsLoadedOnIteration, LazyRecord
@@ -31,6 +34,8 @@ from livehist.fast_awkward.layouts import create_indexed
 
 _ANONYMOUS_PREFIX = "_collection"  # ROOT's RNTuple importer adds these; other fields are projections of them.
 _MAX_CACHED_SCHEMA_COUNT = 16
+_OFFSETS_KEY = re.compile(r"([^,]+),!load(?:,!counts2offsets)?(?:,!skip)?")
+_CONTENT_KEY = re.compile(r"([^,]+),!load,!content")
 _OPTION_CLASSES = ("BitMaskedArray", "ByteMaskedArray", "IndexedOptionArray", "UnmaskedArray")
 _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field at a time.
 
@@ -38,6 +43,7 @@ _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field a
 class _AppliedSchema(NamedTuple):
     schema: Any
     form_by_field: dict[str, ak.forms.Form]
+    size_source_by_branch: dict[str, str]  # See `_iter_size_sources`.
 
 
 def _remove_option_types(form: dict[str, Any]) -> dict[str, Any]:
@@ -69,7 +75,7 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
         if "," not in branch.path and "!" not in branch.path and not branch.path.startswith(_ANONYMOUS_PREFIX):
             with suppress(CannotBeNanoEvents):
                 form = json.loads(branch.form)
-                form = _remove_option_types(form) if columns.index.is_parquet else form
+                form = _remove_option_types(form) if columns.is_parquet_branch(branch.name) else form
                 forms[branch.path] = _lazify_form(form, f"{branch.path},!load", docstr="")
     return {
         "class": "RecordArray",
@@ -94,6 +100,19 @@ def _mark_computed_fields(schema: NanoAODSchema, columns: ChunkColumns) -> None:
                 original_field = original.removeprefix(f"{collection}_") if original in columns.schema else ""
                 text = describe_computed_field(collection, field, original_field)
                 record["contents"][index] = _set_description(record["contents"][index], text)
+
+
+def _iter_size_sources(form: Mapping[str, Any], columns: ChunkColumns, source: str = "") -> Iterator[tuple[str, str]]:
+    """Yield each branch that `form` divides by the list sizes of another, with that one, if either is a friend's."""
+    key = urllib.parse.unquote(form.get("form_key") or "")
+    name = match[1] if (match := _CONTENT_KEY.fullmatch(key)) else source
+    if source and name != source and not (name in columns.file_schema and source in columns.file_schema):
+        yield name, source
+    if "content" in form:
+        match = _OFFSETS_KEY.fullmatch(key)
+        yield from _iter_size_sources(form["content"], columns, match[1] if match else "")
+    for content in form.get("contents", ()):
+        yield from _iter_size_sources(content, columns, source)
 
 
 class _MetadataProbe(UserDict[str, Any]):
@@ -122,7 +141,8 @@ def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMap
     if isinstance(schema, NanoAODSchema):
         _mark_computed_fields(schema, columns)
     forms = map(ak.forms.from_dict, schema.form["contents"])
-    return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)))
+    size_sources = _iter_size_sources(schema.form, columns) if columns.schema is not columns.file_schema else ()
+    return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)), dict(size_sources))
 
 
 @cachetools.cached(
@@ -140,9 +160,10 @@ def _apply_shared_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSc
 class _ColumnMapping(BaseSourceMapping):
     """Evaluates coffea's form keys, such as "nMuon,!load,!counts2offsets", on a chunk's columns."""
 
-    def __init__(self, columns: ChunkColumns, access_log: list[Any]) -> None:
+    def __init__(self, columns: ChunkColumns, access_log: list[Any], size_source_by_branch: Mapping[str, str]) -> None:
         super().__init__(None, columns.start, columns.stop, cache={}, access_log=access_log, virtual=True)
         self._columns = columns
+        self._size_source_by_branch = size_source_by_branch
 
     @classmethod
     def _extract_base_form(cls, source: ChunkColumns) -> dict[str, Any]:
@@ -155,8 +176,19 @@ class _ColumnMapping(BaseSourceMapping):
         return name
 
     def extract_column(self, columnhandle: str, start: int, stop: int, allow_missing: bool, **_: Any) -> ak.Array:
-        column = self._columns.read_column(columnhandle)
-        return ak.Array(_fill_nulls(columnhandle, column.layout)) if self._columns.index.is_parquet else column
+        column = self._read_column(columnhandle)
+        if source := self._size_source_by_branch.get(columnhandle):
+            sizes = self._read_column(source)
+            if ak.any(ak.num(column) != (sizes if sizes.ndim == 1 else ak.num(sizes))):
+                raise InvalidRequestError(
+                    f"the schema puts {columnhandle!r} in one collection with {source!r}, but their list sizes differ "
+                    f"in {self._columns.file.name} and its friends; give the friend's field another prefix"
+                )
+        return column
+
+    def _read_column(self, name: str) -> ak.Array:
+        column = self._columns.read_column(name)
+        return ak.Array(_fill_nulls(name, column.layout)) if self._columns.is_parquet_branch(name) else column
 
     def __len__(self) -> int:
         return self._columns.stop - self._columns.start
@@ -205,11 +237,11 @@ class _Factory(NanoEventsFactory):
     def __init__(
         self, columns: ChunkColumns, schema_class: Any, metadata: Mapping[str, Any], access_log: list[Any]
     ) -> None:
-        schema, self._form_by_field = _apply_shared_schema(columns, schema_class) or _apply_schema(
+        schema, self._form_by_field, size_sources = _apply_shared_schema(columns, schema_class) or _apply_schema(
             columns, schema_class, dict(metadata)
         )
         key = tuple_to_key((columns.file.fingerprint.hex(), columns.file.tree, f"{columns.start}-{columns.stop}"))
-        super().__init__(schema, _ColumnMapping(columns, access_log), key, mode="virtual")
+        super().__init__(schema, _ColumnMapping(columns, access_log, size_sources), key, mode="virtual")
         self._columns = columns
         parameters = schema.form["parameters"]
         self._parameters = parameters | {"metadata": {**metadata, **copy.deepcopy(parameters.get("metadata", {}))}}

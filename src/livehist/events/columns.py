@@ -80,6 +80,9 @@ class ChunkColumns:
             self.reject_name(name, self.branch_names)
         return self.schema[name]
 
+    def is_parquet_branch(self, name: str) -> bool:
+        return self.index.is_parquet
+
     def _check_refusal(self, name: str) -> None:
         """Raise `InvalidRequestError` if `name` is a branch, friend's branch or alias that cannot be read."""
         # Libraries probe arrays for attributes with a leading underscore, such as `_repr_html_`.

@@ -143,6 +143,10 @@ class ComposedColumns(ChunkColumns):
     def read_seconds(self) -> float:
         return sum(fetcher.read_seconds for fetcher in self._list_fetchers())
 
+    def is_parquet_branch(self, name: str) -> bool:
+        readers, _ = self._find_readers(self.get_branch(name))
+        return (readers[0].index if readers else self.index).is_parquet
+
     def _list_fetchers(self) -> list[BlockFetcher]:
         return [self._fetcher, *(reader.fetcher for readers in self._readers_by_friend.values() for reader in readers)]
 
