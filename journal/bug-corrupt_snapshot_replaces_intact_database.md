@@ -8,6 +8,6 @@ no master could lead. The fix of corrupt_etcd_database_deletes_result had introd
 **Cause.** The comparison trusted any two members that agreed.
 
 **Fix.** A member yields only to entries that match their checksum. Two corrupt members are
-left to the operator (bug-corrupt_leader_makes_follower_rejoin_forever.md).
+replaced in turn (bug-corrupt_leader_makes_follower_rejoin_forever.md).
 
 **Test.** `tests/unit/test_member_comparison.py`.

@@ -39,7 +39,7 @@ class FakeStores:
     def __init__(self, roots):
         self.machine = DerivedMachine(lambda tag, _: tag == TAG)
         self.disks = defaultdict(dict)
-        self.nodes, self.full_roots = {}, set()
+        self.nodes, self.full_roots, self.cut_links = {}, set(), set()
         self.manifest_files, self.saved_files, self.is_running = [], [], False
         self.delays_repairs = self.delays_attempts = self.has_reader = False
         self.delayed_commands, self.recomputed_ranks = [], []
@@ -127,7 +127,8 @@ class FakeStores:
         for root, files in command.unverified_files.items():
             outcome.corrupt_names_by_root[root] = {file.name for file in files if not self.disks[root].get(file.name)}
         for copy in command.copies:
-            if not self._can_read(copy.source_root, copy.file.name):
+            sites = copy.source_root[0] + copy.target_root[0]
+            if not self._can_read(copy.source_root, copy.file.name) or sites in self.cut_links:
                 outcome.unreadable_copies.append(copy)
             elif copy.target_root not in self.full_roots:
                 self.disks[copy.target_root][copy.file.name] = True

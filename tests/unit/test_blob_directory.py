@@ -3,6 +3,7 @@ import errno
 import os
 import stat
 import threading
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -121,6 +122,18 @@ def test_only_a_media_error_removes_a_blob_from_the_listing(store, monkeypatch, 
     with pytest.raises((NotFoundError, OSError)):
         asyncio.run(store.read("name"))
     assert asyncio.run(store.list_names()) == expected_names
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EIO, "path failover"), None], ids=["EIO", "wrong bytes"])
+def test_blob_is_readable_again_after_a_transient_error(tmp_path, store, monkeypatch, error):
+    asyncio.run(store.write("name", [b"content"]))
+    with monkeypatch.context() as patches:
+        patches.setattr(blobs, "_read_verified_content", Mock(side_effect=error, return_value=None))
+        for _ in range(2):
+            with pytest.raises(NotFoundError, match="corrupt"):
+                asyncio.run(store.read("name"))
+    assert bytes(asyncio.run(store.read("name"))) == b"content"
+    assert asyncio.run(store.list_names()) == [path.name for path in tmp_path.rglob("*name")] == ["name"]
 
 
 def test_scrub_is_limited_in_bytes_and_in_blobs_per_second(store, monkeypatch):

@@ -39,6 +39,9 @@ def test_failed_type_promotion_is_retried():
     assert len(list(publication.start_attempts({"a": 2}, Counter(), now=5.0))) == 2
 
 
+CUT_LINKS = {"ab", "ac", "ad", "ae"}
+
+
 def start_publication(roots, first_replicas, second_replicas, type_names=(b"int64", b"int64"), size=3 << 20):
     stores = FakeStores(roots)
     stores.advance(1)
@@ -183,3 +186,21 @@ def test_files_of_an_output_directory_need_no_promotion_after_an_upgrade():
     parts = [DerivedPart(file, rank, 0, b"", None, bytes(16 + 8 * rank)) for rank, file in enumerate(files)]
     groups = group_small_parts(Product([Target("files", "out", "data")], parts))
     assert [group.needs_combination for group in groups] == [False, False]
+
+
+@pytest.mark.parametrize(
+    "cut_links",
+    [CUT_LINKS, *({link} for link in sorted(CUT_LINKS)), *(CUT_LINKS - {link} for link in sorted(CUT_LINKS))],
+)
+@pytest.mark.parametrize("file_count", [1, 6])
+def test_every_file_is_at_a_second_site_at_the_publication_if_any_is_reachable(cut_links, file_count):
+    stores = FakeStores("a0 a1 a2 b0 b1 c0 c1 d0 e0")
+    files, stores.cut_links = [stores.write_file("a0 a1", rank) for rank in range(file_count)], cut_links
+    publication = stores.start_publication(files, file_count * [build_type_key(b"int64")])
+    while not publication.has_ended:
+        assert stores.now < 20
+        stores.advance(0.5)
+    site_counts = {
+        len({root[0] for root in file.replicas}) for files in publication.files_by_name.values() for file in files
+    }
+    assert site_counts == {1 if cut_links == CUT_LINKS else 2}

@@ -11,19 +11,25 @@ RETENTION_SECONDS = 300
 PASS_SECONDS = 5
 
 
-async def measure_ages_at_expiry(monkeypatch, clock_offsets):
-    """Run a term of 50 s for each offset, in which a query ends after every pass."""
+def set_wall_clock(monkeypatch, offset):
+    monkeypatch.setattr("time.time", lambda: 1e9 + offset + get_time())
+
+
+async def measure_ages_at_expiry(monkeypatch, clock_offsets, step_seconds=0):
+    """Run a term of 50 s for each offset, in which a query ends before every pass, during a step of the clock."""
     metadata, committed_at_by_end_time, ages = MemoryMetadataStore({}), {}, []
     for offset in clock_offsets:
-        monkeypatch.setattr("time.time", lambda offset=offset: 1e9 + offset + get_time())
+        set_wall_clock(monkeypatch, offset)
         store = await Election(metadata, "master", "master", is_sole_master=True).acquire()
-        clock = RetentionClock(store, RETENTION_SECONDS)
+        await (clock := RetentionClock(store, RETENTION_SECONDS)).load()
         for _ in range(10):
+            set_wall_clock(monkeypatch, offset + step_seconds)
+            committed_at_by_end_time[get_time()] = clock.get_commit_time()
+            set_wall_clock(monkeypatch, offset)
             cutoff = await clock.advance_cutoff()
             for end_time in [key for key, committed_at in committed_at_by_end_time.items() if committed_at < cutoff]:
                 del committed_at_by_end_time[end_time]
                 ages.append(get_time() - end_time)
-            committed_at_by_end_time[get_time()] = 1e9 + offset + get_time()
             await asyncio.sleep(PASS_SECONDS)
     monkeypatch.undo()
     return ages
@@ -35,9 +41,10 @@ async def test_queries_expire_across_terms_that_are_shorter_than_the_retention(m
     assert len(ages) > 100 and min(ages) >= RETENTION_SECONDS and max(ages) <= 1.25 * RETENTION_SECONDS
 
 
+@pytest.mark.parametrize("step_seconds", [0, -7200])
 @pytest.mark.parametrize("seed", range(10))
 @run_with_virtual_clock
-async def test_no_query_expires_early_whatever_the_wall_clocks_show(monkeypatch, seed):
+async def test_no_query_expires_early_whatever_the_wall_clocks_show(monkeypatch, seed, step_seconds):
     offsets = random.Random(seed).choices([0, 0, 7200, -7200, 100, -100], k=30)
-    ages = await measure_ages_at_expiry(monkeypatch, offsets + [0] * 10)
+    ages = await measure_ages_at_expiry(monkeypatch, offsets + [0] * 10, step_seconds)
     assert ages and min(ages) >= RETENTION_SECONDS

@@ -77,7 +77,8 @@ class Leader:
         self._blobs = blobs
         self._network = network
         self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
-        storage = QueryStorage(store, blobs, settings.retention_seconds)
+        self._retention_clock = RetentionClock(store, settings.retention_seconds)
+        storage = QueryStorage(store, blobs, settings.retention_seconds, self._retention_clock.get_commit_time)
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
@@ -124,6 +125,7 @@ class Leader:
             self._requests.load(),
             self._workers.load(),
             self._history.load(),
+            self._retention_clock.load(),
         )
         self.records_loaded.set()
 
@@ -278,9 +280,8 @@ class Leader:
 
     async def _archive_and_expire_queries(self) -> None:
         retention_seconds = self._settings.retention_seconds or math.inf
-        clock = RetentionClock(self._store, self._settings.retention_seconds)
         while True:
-            await self._table.expire_queries(await clock.advance_cutoff())
+            await self._table.expire_queries(await self._retention_clock.advance_cutoff())
             await self._table.compact_archive()
             with contextlib.suppress(UnavailableError):  # Repeated in the next iteration.
                 await self._table.archive_queries()

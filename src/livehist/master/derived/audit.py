@@ -93,6 +93,10 @@ class Audit:
         """Return whether a listed copy has been verified."""
         return any((root, file.name) in self._states.intact for root in self._roots_by_name[file.name])
 
+    def list_target_sites(self, copies: list[Copy]) -> set[str]:
+        nodes = self._placement.nodes
+        return {nodes[copy.target_root].site for copy in copies if copy.target_root in nodes}
+
     def take_surplus(self, is_obsolete: Callable[[str], bool]) -> dict[str, list[str]]:
         """Return the names to delete, by root.
 
@@ -160,7 +164,7 @@ class Audit:
             if root in silent_roots and may_wait and placement.is_expected_back(root, holders[0], now)
         }
         absent_roots = silent_roots - awaited_roots if awaited_roots else silent_roots
-        targets = placement.choose_replicas(file, holders, absent_roots, states.failed_targets)
+        targets = placement.choose_replicas(file, holders, absent_roots, states)
         self._targets_by_name[name] = targets
         for target in targets:
             if target not in holders and target not in silent_roots:

@@ -1,5 +1,6 @@
 """What the leader has learned about the copies of one query's files, beyond their names."""
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -10,6 +11,7 @@ class CopyStates:
 
     Every copy of `suspect_names` and on `suspect_roots` needs that verification, and with `suspects_all` any other too.
     `failed_sources` and `failed_targets` are the roots of the transfers that have failed since the last clean repair.
+    `failure_counts_by_site` has the number of repairs in which a transfer to each site has failed.
     """
 
     intact: set[tuple[str, str]] = field(default_factory=set)
@@ -19,6 +21,7 @@ class CopyStates:
     suspects_all: bool = False
     failed_sources: set[str] = field(default_factory=set)
     failed_targets: set[str] = field(default_factory=set)
+    failure_counts_by_site: Counter[str] = field(default_factory=Counter)
 
     def is_verified(self, root: str, name: str) -> bool:
         return (root, name) in self.intact or (root, name) in self.corrupt

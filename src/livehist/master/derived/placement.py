@@ -6,6 +6,7 @@ import zlib
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
+from livehist.master.derived.copy_states import CopyStates
 from livehist.model.files import FileRecord
 
 MIN_COPY_COUNT = 2
@@ -91,12 +92,13 @@ class Placement:
         return list(dict.fromkeys(root_lists[site][node % len(root_lists[site])] for node, site in choices))
 
     def choose_replicas(
-        self, file: FileRecord, holders: list[str], absent_roots: Collection[str], failed_roots: Collection[str]
+        self, file: FileRecord, holders: list[str], absent_roots: Collection[str], states: CopyStates
     ) -> tuple[str, ...]:
         """Return the replicas that `file` should have. They are `file.replicas` unless some must be replaced or added.
 
-        `holders` are attached, and have an intact copy. `absent_roots` are not awaited, and `failed_roots` are the last
-        choice for a new copy. A draining or absent node remains only if fewer than `MIN_COPY_COUNT` others exist.
+        `holders` are attached, and have an intact copy. `absent_roots` are not awaited, and the nodes and sites that
+        have failed in `states` are the last choice for a new copy. A draining or absent node remains only if fewer than
+        `MIN_COPY_COUNT` others exist.
         """
 
         def is_usable(root: str) -> bool:
@@ -106,7 +108,7 @@ class Placement:
             return is_usable(root) and root not in replicas
 
         def has_failed(root: str) -> bool:
-            return root in failed_roots and root not in holders
+            return root in states.failed_targets and root not in holders
 
         def build_sort_key(root: str) -> tuple[bool | int, ...]:
             """Two copies come first, and then their spread, even if only a failed node can provide that."""
@@ -132,7 +134,7 @@ class Placement:
             replicas = sorted(replicas, key=lambda root: root not in holders)[: copy_count - 1]
         while len(replicas) < copy_count:
             known_roots = [root for root in (*holders, *file.replicas) if root in self.nodes and is_free(root)]
-            new_roots = self._list_candidates(file.name, self.nodes[holders[0]], is_free, failed_roots)
+            new_roots = self._list_candidates(file.name, self.nodes[holders[0]], is_free, states)
             if (root := min(known_roots + new_roots, key=build_sort_key, default=None)) is None:
                 break
             replicas.append(root)
@@ -140,12 +142,12 @@ class Placement:
         return tuple(dict.fromkeys([*replicas, *others, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
 
     def _list_candidates(
-        self, name: str, holder: StoreNode, is_free: Callable[[str], bool], failed_roots: Collection[str]
+        self, name: str, holder: StoreNode, is_free: Callable[[str], bool], states: CopyStates
     ) -> list[str]:
         """Return a few nodes of the holder's site and of another, among which is a best one. `name` spreads them."""
-        start, candidates = hash_text(name), list[str]()
-        other_sites = [site for site in self._workers_by_site if site != holder.site]
-        for site in [holder.site, *_rotate_list(other_sites, start)]:
+        start, candidates, failed_roots = hash_text(name), list[str](), states.failed_targets
+        other_sites = _rotate_list([site for site in self._workers_by_site if site != holder.site], start)
+        for site in [holder.site, *sorted(other_sites, key=states.failure_counts_by_site.__getitem__)]:
             roots = _rotate_list(self._workers_by_site.get(site, []), start >> 8) + self._others_by_site.get(site, [])
             candidates += itertools.islice(filter(is_free, roots), 1)
             if working_root := next((root for root in roots if is_free(root) and root not in failed_roots), None):

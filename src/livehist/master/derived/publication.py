@@ -94,7 +94,7 @@ class Publication:
         self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
         self._combinations_planned_at = now
         self._failed_repair_count = 0
-        self._has_failed_copy = False  # After that, no third copy is awaited. Later audits add it.
+        self._failed_sites: set[str] = set()  # No third copy is awaited at these. Later audits add it.
         self._has_repaired_files = False  # Since the combinations were planned.
 
     @property
@@ -176,12 +176,14 @@ class Publication:
         self.moved = moved
         self._has_repaired_files |= bool(outcome.durable_copies)
         if self.unaudited_files is not None and audit.new_files is self.unaudited_files:
-            self._failed_repair_count += bool(outcome.errors) and not outcome.has_progressed
-            self._has_failed_copy |= bool(outcome.failed_copies)
+            new_sites = audit.list_target_sites(outcome.failed_copies) - self._failed_sites
+            self._failed_sites |= new_sites
+            self._failed_repair_count += bool(outcome.errors) and not (outcome.has_progressed or new_sites)
 
     def _needs_repair(self, audit: Audit) -> bool:
-        copies = (copy for copy in audit.copies if len(audit.list_holders(copy.file.name)) < MIN_COPY_COUNT)
-        return bool(audit.unverified_files) or any(copies if self._has_failed_copy else audit.copies)
+        if audit.unverified_files or not self._failed_sites.issuperset(audit.list_target_sites(audit.copies)):
+            return True
+        return any(len(audit.list_holders(copy.file.name)) < MIN_COPY_COUNT for copy in audit.copies)
 
     def _skip_equal_promotions(self, group: PartGroup) -> None:
         """The part of `group` has needed no promotion, so no other single part with its types does."""

@@ -78,6 +78,7 @@ class QueryFiles:
         audit.record_copies(outcome.durable_copies)
         if not outcome.failed_copies and not audit.unverified_files:
             states.failed_sources, states.failed_targets = set(), set()
+        states.failure_counts_by_site.update(audit.list_target_sites(outcome.failed_copies))
         for copy in outcome.failed_copies:
             if copy not in outcome.unreadable_copies or copy.source_root in states.failed_sources:
                 states.failed_targets.add(copy.target_root)

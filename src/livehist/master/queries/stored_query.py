@@ -54,6 +54,7 @@ class QueryStorage(NamedTuple):
     store: FencedStore
     blobs: ReplicatedBlobStore
     retention_seconds: float | None
+    get_commit_time: Callable[[], float] = time.time
 
 
 class PendingView(NamedTuple):
@@ -85,7 +86,7 @@ class StoredQuery:
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
         self.on_new_manifest: Callable[[], None] | None = None
-        self._store, self._blobs, self._retention_seconds = storage
+        self._store, self._blobs, self._retention_seconds, self._get_commit_time = storage
         self._committed = asyncio.Event()
         self._is_valid = True
 
@@ -296,7 +297,7 @@ class StoredQuery:
         info = replace(
             state.info,
             sequence=state.info.sequence + 1,
-            committed_at=time.time(),
+            committed_at=self._get_commit_time(),
             usage=copy.copy(self.usage),
             **info_changes,
         )

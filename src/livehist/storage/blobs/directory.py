@@ -102,21 +102,32 @@ class DirectoryBlobStore:
 
     def _read_blob(self, path: Path) -> Buffer:
         try:
-            content = _read_verified_content(path)
+            content = _read_unless_corrupt(path)
         except FileNotFoundError:
             self._remove_name(path.name)
-            raise NotFoundError(f"blob {path.name} does not exist") from None
-        except OSError as error:
-            if error.errno != errno.EIO:  # A bad sector, or a file system's own checksum.
-                raise
-            content = None
+            return self._restore_blob(path)
         if content is None:
-            quarantine_path = path.with_name(f".corrupt-{path.name}")
+            quarantine_path = _get_quarantine_path(path)
             with contextlib.suppress(FileNotFoundError):  # A concurrent read has moved it.
                 path.replace(quarantine_path)
             self._remove_name(path.name)
             logger.error("blob %s is corrupt and was moved to %s", path.name, quarantine_path)
             raise NotFoundError(f"blob {path.name} is corrupt")
+        return content
+
+    def _restore_blob(self, path: Path) -> Buffer:
+        """The error that has quarantined a blob may have been transient, and no other copy may exist."""
+        try:
+            content = _read_unless_corrupt(quarantine_path := _get_quarantine_path(path))
+        except FileNotFoundError:
+            raise NotFoundError(f"blob {path.name} does not exist") from None
+        if content is None:
+            raise NotFoundError(f"blob {path.name} is corrupt")
+        with contextlib.suppress(FileNotFoundError):  # A concurrent read has moved it.
+            quarantine_path.replace(path)
+            with self._names_lock:
+                self._names[path.name] = None
+            logger.warning("blob %s is intact after all, and was moved back", path.name)
         return content
 
     def _delete_blobs(self, paths: list[Path]) -> None:
@@ -144,6 +155,19 @@ class DirectoryBlobStore:
             self._next_scan_time = time.monotonic() + len(scanned_names) * _SCAN_INTERVAL_SECONDS_PER_NAME
         with self._names_lock:
             return list(self._names)
+
+
+def _get_quarantine_path(path: Path) -> Path:
+    return path.with_name(f".corrupt-{path.name}")
+
+
+def _read_unless_corrupt(path: Path) -> Buffer | None:
+    try:
+        return _read_verified_content(path)
+    except OSError as error:
+        if error.errno != errno.EIO:  # A bad sector, or a file system's own checksum.
+            raise
+        return None
 
 
 def _read_verified_content(path: Path) -> Buffer | None:
