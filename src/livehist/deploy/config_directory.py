@@ -68,15 +68,19 @@ class ConfigDirectory:
         """Make the nodes that are written from now on refuse every certificate that `name` has had."""
         self._node_authority.revoke_certificates(name, self.path / "nodes" / name / NODE_TLS_FILES.certificate_file)
 
-    def write_node(self, config: NodeConfig) -> Path:
-        """Write `config` and the certificates that it names. Return the path of the configuration file."""
-        directory = self.path / "nodes" / config.name
+    def write_node(self, config: NodeConfig, name: str | None = None) -> Path:
+        """Write `config` and its certificates to nodes/`name`, by default its own. Return the path of node.toml.
+
+        The certificates have their default file names. Any others in `config` are the operator's own files.
+        """
+        name = name or config.name
+        directory = self.path / "nodes" / name
         if config.tls is not None:
             hosts = [split_address(config.address)[0]]
-            self._node_authority.issue_certificate(config.name, hosts, directory, config.tls)
+            self._node_authority.issue_certificate(name, hosts, directory, NODE_TLS_FILES)
         if isinstance(config, MasterConfig) and config.etcd is not None:
             host = next(member.host for member in config.etcd.members if member.name == config.name)
-            self._etcd_authority.issue_certificate(config.name, [host], directory, config.etcd.tls)
+            self._etcd_authority.issue_certificate(name, [host], directory, ETCD_TLS_FILES)
         write_private_file(directory / "node.toml", encode_config(config))
         return directory / "node.toml"
 

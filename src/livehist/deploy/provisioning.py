@@ -75,9 +75,10 @@ def initialize_cluster(
     _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
     obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
     for config, generated in zip(configs, generated_configs, strict=True):
-        config_path = directory.write_node(config)
+        config_path = directory.write_node(config, generated.name)
         generated_path = directory.write_generated_config(generated)
-        config_path.with_name(f"livehist-{config.name}.service").write_text(_build_systemd_unit(topology, config))
+        unit = _build_systemd_unit(topology, generated)  # Root must not prepare the parents of an edited directory.
+        config_path.with_name(f"livehist-{generated.name}.service").write_text(unit)
         obsolete_paths -= {config_path, generated_path}
     for config_path in obsolete_paths:
         config_path.rename(config_path.with_suffix(".removed"))
