@@ -17,7 +17,7 @@ def build_topology(workers_by_site, **settings):
     return Topology(sites=sites, **settings)
 
 
-def edit_config(directory, name, **changes):
+def edit_config(directory, name, /, **changes):
     path = directory / "nodes" / name / "node.toml"
     path.write_bytes(msgspec.toml.encode(msgspec.toml.decode(path.read_bytes()) | changes))
     return path
