@@ -1,8 +1,11 @@
-# Data is missing if every worker of its site lacks the mount
+# Data was missing if every worker of its site lacked the mount
 
 - **Found by:** an independent model that tested the core.
-- **Symptom:** The query ends `incomplete`, although another site could read the files through the sub-master.
-- **Cause:** The only readers of a replica are the sites that store it, as long as they have workers.
-- **Status:** Open. Trying every site would multiply the wait for a hung mount by the site count while attempts are
-  sequential. Stopping those workers, or restoring the mount, and then `resume()` completes the query.
-- **Test:** `test_chunk_that_fails_at_every_worker_where_it_is_stored_goes_to_another_site`, expected to fail.
+- **Symptom:** The query ended `incomplete`, although the sub-master could read the files.
+- **Cause:** A sub-master served a root only if no worker listed it, and a worker always read its own mount.
+- **Wrong guess:** Trying other sites. They are given the same workers as servers, so they fail too.
+- **Fix:** After three failed reads at a site, or one per worker, the chunk's next attempt reads through the sub-master.
+  So do its friends on that root. The final retry has one more attempt per site, so it always includes such a read.
+- **Cost:** Each chunk of such a site first fails up to three times.
+- **Test:** `test_query_completes_if_only_the_submaster_has_the_mount`,
+  `test_friend_is_read_through_the_server_that_replaces_its_mount`

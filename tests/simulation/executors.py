@@ -158,7 +158,7 @@ class SimulatedExecutors(TimedExecutors):
 
     async def _read_chunk(self, job, chunk, replica, servers):
         world = self._world
-        if replica not in self._host.root_names and not is_url(replica):
+        if replica in servers or not (replica in self._host.root_names or is_url(replica)):
             if replica not in servers:
                 raise Violation("invariant", f"{self._host} was given no server for storage root {replica}")
             await read_remote_ranges(self._network, servers[replica], replica, chunk.file, [(0, 1)])

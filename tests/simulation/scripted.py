@@ -19,15 +19,17 @@ FAULT_SECONDS = 1e4
 
 
 def build_scenario(seed, master_count, replicas, options):
-    """Sites s0 and s1 have two workers each, and one shared storage root."""
+    """By default, sites s0 and s1 have two workers each. A site has one shared storage root."""
     scenario = Scenario(seed)
+    sites, worker_count = options.pop("sites", ["s0", "s1"]), options.pop("worker_count", 2)
     scenario.episodes, scenario.step_rates, scenario.fault_rates = [], {}, dict.fromkeys(scenario.fault_rates, 0)
-    scenario.sites, scenario.limits, scenario.corrupt_replicas = ["s0", "s1"], {}, []
+    scenario.sites, scenario.limits, scenario.corrupt_replicas = sites, {}, []
     scenario.max_clock_drift, scenario.memory_limit_bytes, scenario.expires_queries = 0, 10**10, False
     scenario.hosts = [Host(f"m{index}", "master", f"s{index}", Clock()) for index in range(master_count)]
     for site in scenario.sites:
         scenario.hosts.append(Host(site, "submaster", site, Clock(), [f"{site}-root"]))
-        scenario.hosts += [Host(f"{site}w{index}", "worker", site, Clock(), [f"{site}-root"], 1) for index in range(2)]
+        for index in range(worker_count):
+            scenario.hosts.append(Host(f"{site}w{index}", "worker", site, Clock(), [f"{site}-root"], 1))
     scenario.hosts.append(Host("client", "client", "outside", Clock()))
     names = [f"a/{index:02}.root" for index in range(CHUNK_COUNT)]
     scenario.datasets = {

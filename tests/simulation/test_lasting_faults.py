@@ -47,15 +47,16 @@ def test_leader_that_cannot_be_reached_resigns_before_it_calls_data_missing(monk
     run_script(monkeypatch, block_leader, master_count=3, replicas=UNREPLICATED)
 
 
-def test_query_ends_as_incomplete_if_no_master_can_send_to_any_site(monkeypatch):
+@pytest.mark.parametrize("unavailable_timeout", [2, 400])
+def test_query_ends_as_incomplete_if_no_master_can_send_to_any_site(monkeypatch, unavailable_timeout):
     async def block_submasters(script):
         await script.wait_for_coverage()
         for master, site in itertools.product(("m0", "m1", "m2"), ("s0", "s1")):
             script.cut_link(master, site)
             script.world.hosts[site].disturbed_until = math.inf  # The checker's record of faults.
-        assert await script.wait_for_status(timeout=60) is Status.INCOMPLETE
+        assert await script.wait_for_status(timeout=58 + unavailable_timeout) is Status.INCOMPLETE
 
-    run_script(monkeypatch, block_submasters, master_count=3)
+    run_script(monkeypatch, block_submasters, master_count=3, options={"unavailable_timeout": unavailable_timeout})
 
 
 @pytest.mark.parametrize("kind", [FailureKind.READ, FailureKind.CRASH])
@@ -92,6 +93,23 @@ def test_query_completes_although_some_workers_can_read_nothing(monkeypatch, rea
 
     monkeypatch.setattr(SimulatedExecutors, "_read_chunk", fail_at_readers)
     run_script(monkeypatch, wait_for_end, replicas=[("root://storage.invalid//a.root",)])
+
+
+@pytest.mark.parametrize("worker_count", [1, 5])
+def test_query_completes_if_only_the_submaster_has_the_mount(monkeypatch, worker_count):
+    read_chunk = SimulatedExecutors._read_chunk
+
+    async def fail_without_server(executors, job, chunk, replica, servers):
+        if servers.get(replica) != "s0":
+            raise ReadError("the storage root is not mounted")
+        await read_chunk(executors, job, chunk, replica, servers)
+
+    async def wait_for_end(script):
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+
+    monkeypatch.setattr(SimulatedExecutors, "_read_chunk", fail_without_server)
+    options = {"unavailable_timeout": 0}
+    run_script(monkeypatch, wait_for_end, replicas=[("s0-root",)], worker_count=worker_count, options=options)
 
 
 def test_query_completes_through_repeated_outages_that_are_shorter_than_its_timeout(monkeypatch):

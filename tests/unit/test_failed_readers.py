@@ -1,7 +1,5 @@
 """A failure counts against its reader, and data is missing only after one continuous timeout."""
 
-import math
-
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -13,7 +11,6 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
 from livehist.model.files import FriendPart
 from livehist.model.queries import ChunkFailure, FailureKind, QueryOptions, Status, Usage
-from livehist.submaster.startup_failures import SITE_ERROR_SECONDS, StartupFailures
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
 from tests.unit.test_submaster_machine import grant_chunks, start_site
 
@@ -22,7 +19,7 @@ STEP_SECONDS = 0.25
 
 
 class ScriptedCluster:
-    """A leader whose sites finish or fail each granted chunk in the next step. `capacities` are by site."""
+    """A leader whose sites finish or fail each granted chunk after `attempt_seconds`. `capacities` are by site."""
 
     def __init__(self, replicas_by_file, capacities):
         self.machine = MasterMachine("master", 1, {}, list(capacities))
@@ -38,6 +35,7 @@ class ScriptedCluster:
         self.job.set_plan(plan)
         self.machine.start_job(self.job, now=0.0)
         self.now, self.attempts, self.ends = 0.0, [], []
+        self.attempt_seconds, self._start_times = 0.0, {}
         take_commands = self.machine.take_commands
         self.machine.take_commands = lambda now: self._route_commands(take_commands(now))
 
@@ -59,11 +57,15 @@ class ScriptedCluster:
                 site.send_report(JobReport(site.assigned.copy(), backlog=Backlog(site.assigned.copy())), self.now)
 
     def _run_chunk(self, name, site, index, outcome):
-        if outcome == "queued":
+        if (
+            outcome == "queued"
+            or self.now < self._start_times.setdefault((name, index), self.now) + self.attempt_seconds
+        ):
             return
+        del self._start_times[name, index]
         site.assigned.remove(index)
         self.attempts.append((self.now, name, index))
-        events = JobEvents("job", usage=Usage(1))
+        events = JobEvents("job", usage=Usage(1, slot_seconds=self.attempt_seconds))
         if outcome == "saved":
             events.weight, events.service_seconds = CHUNK_WEIGHT, STEP_SECONDS
             self.machine.remove_chunks("job", BitMap([index]))
@@ -81,13 +83,6 @@ def test_chunks_that_fail_at_one_site_go_to_another(kind, roots):
     assert any(site == "b" for _, site, _ in cluster.attempts)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-only_worker_without_mount_makes_data_missing.md")
-def test_chunk_that_fails_at_every_worker_where_it_is_stored_goes_to_another_site():
-    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, [])})
-    cluster.run_until(60, lambda site, _: FailureKind.READ if site == "a" else "saved")
-    assert (cluster.ends, len(cluster.job.ledger.owned)) == ([], 0)
-
-
 def test_chunk_with_a_friend_that_fails_where_it_is_stored_goes_to_another_site():
     cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, [])})
     [chunk] = cluster.job.plan.chunks
@@ -102,15 +97,26 @@ def test_chunk_is_missing_once_several_workers_of_every_site_have_failed_after_t
     cluster.run_until(60, lambda *_: FailureKind.READ)
     assert [command.status for command in cluster.ends] == [Status.INCOMPLETE]
     final_sites = [site for time, site, _ in cluster.attempts if time > cluster.job.availability.blocked_since + 10]
-    assert (final_sites.count("a"), final_sites.count("b")) == (3, 2)
+    assert (final_sites.count("a"), final_sites.count("b")) == (4, 3)  # One reads through the sub-master.
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-silent_url_delays_incomplete_per_worker.md")
-def test_final_retry_of_a_url_runs_at_all_sites_at_once():
-    cluster = ScriptedCluster([["https://storage.invalid/a.root"]], dict.fromkeys("abc", (3, [])))
-    cluster.run_until(60, lambda *_: FailureKind.READ)
-    started_at = cluster.job.availability.blocked_since + TIMEOUT_SECONDS
-    assert len({time for time, _, _ in cluster.attempts if time > started_at}) <= availability.FINAL_READER_COUNT
+def test_slowly_failing_url_is_retried_at_all_sites_at_once():
+    cluster = ScriptedCluster([["https://storage.invalid/a.root"]], dict.fromkeys("abcdef", (3, [])))
+    cluster.attempt_seconds = 45.0
+    cluster.run_until(600, lambda *_: FailureKind.READ)
+    assert [command.status for command in cluster.ends] == [Status.INCOMPLETE]
+    assert cluster.now < 4 * cluster.attempt_seconds
+    assert {site for time, site, _ in cluster.attempts if time > cluster.now - 10} == set("abcdef")
+    assert cluster.job.availability.list_usable_chunks([0], "a")[0].has_failed_slowly
+
+
+def test_chunk_is_not_missing_while_an_attempt_is_running():
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"])})
+    cluster.run_until(1, lambda *_: "queued")
+    while cluster.now < 3 * TIMEOUT_SECONDS:  # Duplicates fail, but the site keeps the chunk.
+        cluster.sites["a"].uplink.add_events(JobEvents("job", failures=[ChunkFailure(0, FailureKind.READ, "", "root")]))
+        cluster.run_until(cluster.now + 1, lambda *_: "queued")
+    assert cluster.ends == []
 
 
 def test_timeout_restarts_with_the_second_outage():
@@ -198,59 +204,3 @@ def test_retries_of_a_chunk_go_to_every_worker_in_turn(kind, replicas):
         worker.send_report(JobReport(), now)
     assert sorted(names[:4]) == list("abcd")
     assert names[4:] == names[:4]
-
-
-def test_startup_error_of_a_site_expires():
-    failures = StartupFailures(TIMEOUT_SECONDS)
-    for now in (0.0, TIMEOUT_SECONDS):
-        failures.record_failure("a", "no space", now)
-    errors = [failures.find_site_error(["a"], TIMEOUT_SECONDS + age) for age in (0.0, SITE_ERROR_SECONDS)]
-    assert errors == ["a: no space", None]
-
-
-@pytest.mark.parametrize("has_progress", [False, True])
-def test_startup_errors_of_all_sites_fail_a_query_unless_a_packet_finishes_between_them(has_progress):
-    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
-    cluster.run_until(2 * TIMEOUT_SECONDS, lambda *_: "queued")
-    for site in cluster.sites.values():
-        if has_progress:
-            site.uplink.add_events(JobEvents("job", usage=Usage(1), weight=CHUNK_WEIGHT, service_seconds=1.0))
-        site.send_report(JobReport(backlog=Backlog(startup_error="no space")), cluster.now)
-        cluster.machine.review_job(cluster.job, cluster.now)
-        cluster.run_until(cluster.now + 1, lambda *_: "queued")
-    assert [command.status for command in cluster.ends] == ([] if has_progress else [Status.FAILED])
-
-
-def test_new_leader_waits_for_the_timeout_before_a_startup_error_fails_a_query():
-    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"])})
-    cluster.machine._workers_lost_at = -math.inf  # The fixture has replaced the workers of its site.
-    send_report = cluster.sites["a"].send_report
-    cluster.sites["a"].send_report = lambda _, now: send_report(JobReport(backlog=Backlog(startup_error="full")), now)
-    while not cluster.ends and cluster.now < 60:
-        cluster.run_until(cluster.now + STEP_SECONDS, lambda *_: "queued")
-        cluster.machine.review_job(cluster.job, cluster.now)
-    assert [command.status for command in cluster.ends] == [Status.FAILED]
-    assert cluster.now >= TIMEOUT_SECONDS
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-recovered_site_with_long_chunk_fails_query.md")
-def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet():
-    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
-    for site in cluster.sites.values():
-        cluster.run_until(cluster.now + 2 * TIMEOUT_SECONDS, lambda *_: "queued")
-        site.send_report(JobReport(backlog=Backlog(startup_error="no space")), cluster.now)
-        cluster.machine.review_job(cluster.job, cluster.now)
-    cluster.run_until(cluster.now + 1, lambda *_: "queued")
-    assert cluster.ends == []
-
-
-def test_startup_error_fails_a_query_only_once_the_other_sites_have_been_absent_for_the_timeout():
-    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"]), "b": (1, ["root"])})
-    cluster.run_until(2 * TIMEOUT_SECONDS, lambda *_: "queued")
-    lost_at, site = cluster.now, cluster.sites["b"]
-    del cluster.sites["a"]
-    send_report = site.send_report
-    site.send_report = lambda _, now: send_report(JobReport(backlog=Backlog(startup_error="no space")), now)
-    cluster.run_until(math.inf, lambda *_: "queued")
-    assert [command.status for command in cluster.ends] == [Status.FAILED]
-    assert cluster.now >= lost_at + TIMEOUT_SECONDS

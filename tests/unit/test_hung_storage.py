@@ -65,6 +65,19 @@ def test_chunks_of_a_file_on_a_silent_server_share_one_request(monkeypatch, reco
         assert retries.call_with_retries(lambda: "content", f"https://storage.invalid/{name}") == "content"
 
 
+def test_read_that_the_scheduler_repeats_has_one_attempt(monkeypatch):
+    def fail_request():
+        attempt_times.append(time.monotonic())
+        raise retries.TransientError("no answer")
+
+    monkeypatch.setattr(retries, "_outage_deadlines", {})
+    attempt_times = []
+    retries.disable_retries(url := "https://storage.invalid/0.root")
+    with pytest.raises(ReadError, match="no answer"):
+        retries.call_with_retries(fail_request, url)
+    assert len(attempt_times) == 1
+
+
 @pytest.mark.parametrize("has_one_user", [True, False], ids=["one user, many servers", "many users, one server"])
 def test_scans_of_a_silent_server_do_not_block_another_user(has_one_user):
     async def run_process(tasks, *_):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from livehist.errors import DiskFullError, LivehistError, NotLeaderError, UnavailableError, VersionMismatchError
 from livehist.master.drains import _has_blobs_of
-from livehist.master.peers import Peers
+from livehist.master.peers import MAX_RESIGNATION_COUNT, Peers
 from livehist.master.queries.records import QueryDefinition, QueryState
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.master.queries.views import ViewPublisher
@@ -52,20 +52,38 @@ async def test_profile_is_checked_before_a_term_until_a_peer_has_matched_it():
     assert versions == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bug-reelected_leader_calls_reachable_site_missing.md"
-)
-@run_with_virtual_clock
-async def test_leader_that_lacks_a_site_also_resigns_from_its_second_term():
+async def count_resignations(build_peer_state, terms):
+    """Master m0 leads in each of `terms`, without site b. Return how many end before it calls data missing."""
+
     async def call(address, message, timeout):
-        return Response(PeerState(["b"], {}), b"")
+        return Response(build_peer_state(terms[index]), b"")
 
     settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], site_names=["a", "b"], profile={})
     peers = Peers(settings, SimpleNamespace(call=call))
     machine = SimpleNamespace(children={"a": SimpleNamespace(is_responsive=lambda now: True)})
-    for _ in range(2):
-        with pytest.raises(NotLeaderError):
-            await asyncio.wait_for(peers.check_isolation(machine), 60)
+    for index, term in enumerate(terms):
+        try:
+            await asyncio.wait_for(peers.check_isolation(machine, term), 1000)
+        except NotLeaderError:
+            assert not machine.may_time_out
+        except TimeoutError:
+            assert machine.may_time_out
+            return index
+    return len(terms)
+
+
+@pytest.mark.parametrize(
+    ("build_peer_state", "expected_count"),
+    [
+        (lambda term: PeerState(["b"], {}, connected_term=term - 1), 10),
+        (lambda term: PeerState(["b"], {}, resigned_term=term - 1), 1),
+        (lambda term: PeerState(["b"], {}), MAX_RESIGNATION_COUNT),
+    ],
+    ids=["successors have all sites", "successors resign too", "no other master is elected"],
+)
+@run_with_virtual_clock
+async def test_leader_that_lacks_a_site_resigns_while_another_master_may_do_better(build_peer_state, expected_count):
+    assert await count_resignations(build_peer_state, range(1, 20, 2)) == expected_count
 
 
 @run_with_virtual_clock

@@ -23,6 +23,7 @@ from msgspec import Struct
 
 from livehist.errors import LivehistError
 from livehist.events.backends.interface import ByteRange, get_backend
+from livehist.events.backends.retries import disable_retries
 from livehist.events.cache.transcoding import transcode_blocks
 from livehist.events.index.block_ranges import BlockRange, split_content
 from livehist.events.sources import FileSource, open_source
@@ -76,6 +77,8 @@ _sources_condition = threading.Condition()
 def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
     """The file closes once it has left the cache and no call uses it."""
     location, stored_index = opening.location, memoryview(b"")
+    if location.has_failed_slowly:
+        disable_retries(location.location)
     if opening.file.index_digest and is_url(location.location):
         channel.send(ReadReply(needs_index=True))
         stored_index = channel.receive(ReadReply)[1]

@@ -124,6 +124,7 @@ class FileLocation(Struct, frozen=True, array_like=True):
     index_directory: str | None
     uses_column_cache: bool = False  # For the LZMA block ranges of a path.
     has_cached_blocks: bool = False  # Whether the chunk's block ranges are worth requesting whatever their codec.
+    has_failed_slowly: bool = False  # See `Chunk`.
 
 
 class RunSpec(Struct, frozen=True, array_like=True, tag=True):

@@ -15,10 +15,11 @@ from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.urls import strip_credentials
+from livehist.scheduling.constants import READER_COUNT
 
 MAX_CRASH_COUNT = 3
 MAX_OVERSIZED_COUNT = 12  # A chunk that lacks memory is tried at more workers, since their limits may differ.
-FINAL_READER_COUNT = 3  # The workers of each site at which a read fails in the final retry.
+SLOW_FAILURE_SECONDS = 10.0  # Per attempt, as on a server that never answers.
 FIRST_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 8.0
 MAX_REASON_COUNT = 1000
@@ -37,6 +38,8 @@ class Availability:
     - `local_by_site`: the chunks that a site's workers can read without leaving the site;
     - `excluded_by_site`: the `readable` chunks that a site must not get, because they have failed there;
     - `blocked`: those with no reachable replica that has never failed.
+
+    The chunks in `slow_failures` are tried at all readers at once.
     """
 
     def __init__(self, plan: ChunkPlan) -> None:
@@ -45,6 +48,7 @@ class Availability:
         self.readable = BitMap()
         self.blocked = BitMap()
         self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times.
+        self.slow_failures = BitMap()
         self.blocked_since = math.inf
         self._plan = plan
         self._urls = set(filter(is_url, plan.chunks_by_replica))
@@ -67,12 +71,15 @@ class Availability:
         self._reachable_replicas: set[str] = set()
         self._final_retry: tuple[float, int] | None = None  # `blocked_since` and the unsaved chunk count at its start.
         self._final_failure_counts: Counter[tuple[int, str, str]] = Counter()  # By chunk, replica and site.
+        self._slow_failure_counts: Counter[tuple[int, str]] = Counter()  # By chunk and replica.
 
     @property
     def _retry_seconds(self) -> float:
         return min(self._backoff_seconds, MAX_RETRY_SECONDS)
 
-    def record_failure(self, failure: ChunkFailure, site: Child, remaining: BitMap, now: float) -> None:
+    def record_failure(
+        self, failure: ChunkFailure, site: Child, remaining: BitMap, now: float, attempt_seconds: float = 0.0
+    ) -> None:
         index = failure.chunk_index
         if index in self._messages or len(self._messages) < MAX_EXPLAINED_CHUNKS:
             self._messages[index] = failure.message[:MAX_REASON_LENGTH]
@@ -86,10 +93,11 @@ class Availability:
             failed.add(index)
             if self._plan.build_chunks(BitMap([index]))[0].file.friends:
                 self._chunks_with_friends.add(index)
-        if self._is_in_final_retry(remaining):
-            self._final_failure_counts[key := (index, failure.replica, site.name)] += 1
-            if self._final_failure_counts[key] < min(FINAL_READER_COUNT, site.active_worker_count):
-                return
+        if is_slow := attempt_seconds >= SLOW_FAILURE_SECONDS:
+            self.slow_failures.add(index)
+            self._slow_failure_counts[index, failure.replica] += 1
+        if self._is_in_final_retry(remaining) and not self._count_final_failure(failure, site, is_slow):
+            return
         self._excluded[failure.replica][site.name].add(index)
         self._retry_at = min(self._retry_at, now + self._retry_seconds)
 
@@ -150,8 +158,14 @@ class Availability:
 
     def list_usable_chunks(self, indexes: Sequence[int], site: str) -> list[Chunk]:
         """Return the chunks for a grant to `site`: without cluster boundaries, and without failed and slow replicas."""
-        chunks = self._plan.build_chunks(BitMap(indexes))
-        return [replace(chunk, file=_trim_file(chunk.file, self._select_replicas(chunk, site))) for chunk in chunks]
+        return [
+            replace(
+                chunk,
+                file=_trim_file(chunk.file, self._select_replicas(chunk, site)),
+                has_failed_slowly=chunk.index in self.slow_failures,
+            )
+            for chunk in self._plan.build_chunks(BitMap(indexes))
+        ]
 
     def explain_missing(self, chunks: BitMap) -> dict[str, BitMap]:
         chunks_by_reason: defaultdict[str, BitMap] = defaultdict(BitMap)
@@ -167,6 +181,17 @@ class Availability:
         chunks_by_reason["every attempt failed"] |= others - unreachable
         chunks_by_reason[f"no {'replica' if self.local_by_site else 'worker'} is reachable"] |= others & unreachable
         return {reason: group for reason, group in chunks_by_reason.items() if group}
+
+    def _count_final_failure(self, failure: ChunkFailure, site: Child, is_slow: bool) -> bool:
+        """Return whether several workers of `site` have failed in the final retry, one through its sub-master.
+
+        Slow attempts are not repeated that often, so those at other sites and before the timeout count too.
+        """
+        index, replica = failure.chunk_index, failure.replica
+        self._final_failure_counts[index, replica, site.name] += 1
+        attempt_count = min(READER_COUNT, site.active_worker_count) + (not is_url(replica))
+        slow_count = self._slow_failure_counts[index, replica] if is_slow else 0
+        return max(slow_count, self._final_failure_counts[index, replica, site.name]) >= attempt_count
 
     def _record_crash(self, failure: ChunkFailure, site: Child) -> None:
         """The third attempt, and any that has no further worker at `site`, goes to another site.

@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from livehist.master.availability import Availability
 from livehist.master.job_times import JobTimes
+from livehist.master.startup_errors import StartupErrors
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
 from livehist.scheduling.deliveries import DeliveryTimes
@@ -33,8 +34,7 @@ class ClusterJob(PlannedJob):
         self.saved_at = -math.inf  # When its submission became durable.
         self.finish_seconds = math.inf  # Until its last chunk ends, according to the latest plan.
         self.unloggable_since = math.inf  # No site with workers has been able to log a batch since then.
-        self.unstartable_since = math.inf  # When every site first had a start-up error. A finished packet resets it.
-        self.unstartable_sites: set[str] = set()  # Those that have had a start-up error since the last finished packet.
+        self.startup_errors = StartupErrors()
         self.is_ending = False
 
     @property
@@ -50,6 +50,11 @@ class ClusterJob(PlannedJob):
     def has_succeeded(self) -> bool:
         """Whether any chunk has produced outputs."""
         return self.estimator.has_samples or self.unfinished_count < len(self.plan.all_chunks)
+
+    @property
+    def has_attempts(self) -> bool:
+        """Whether a site holds an unfinished chunk."""
+        return any(map(self.compute_unfinished, self.ledger.holders))
 
     @property
     def has_all_readable_batches(self) -> bool:

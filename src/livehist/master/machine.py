@@ -1,9 +1,11 @@
 """The leader's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
 import functools
+import itertools
 import math
 import secrets
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -14,12 +16,14 @@ from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
+from livehist.master.startup_errors import StartupErrors
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, Report, WaitReason
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
 from livehist.scheduling.history import CostHistory
+from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 
@@ -52,6 +56,17 @@ class RecordEvent:
 Command = Send | EndQuery | RecordEvent
 
 
+def _iter_parallel_retries(job: ClusterJob, sites: list[Candidate]) -> Iterator[tuple[str, BitMap]]:
+    """Yield, for the idle slots of each site, the chunks that have failed slowly and are being retried elsewhere."""
+    ledger = job.ledger
+    retried = (job.availability.slow_failures & ledger.owned) - ledger.pending - ledger.claimed - ledger.received
+    for site in sites if retried else ():
+        held = ledger.holders[site.name].held if site.name in ledger.holders else BitMap()
+        idle_count = site.slot_count - len(job.compute_unfinished(site.name)) - len(job.compute_assignable(site.name))
+        if site.is_responsive and idle_count > 0 and (chunks := (retried & site.local) - held):
+            yield site.name, chunks[:idle_count]
+
+
 class MasterMachine(Parent[ClusterJob]):
     def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
         # A master that is restored from a backup repeats its terms.
@@ -63,7 +78,6 @@ class MasterMachine(Parent[ClusterJob]):
         self._sites_without_report = set(site_names)  # Emptied after `ADOPTION_SECONDS`.
         self._unattached_sites = set(site_names)  # Those that have not reported in this term.
         self._started_at = math.inf
-        self._workers_lost_at = -math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._queues = JobQueues()
         self._sampled_times: defaultdict[str, float] = defaultdict(float)
@@ -110,10 +124,11 @@ class MasterMachine(Parent[ClusterJob]):
         self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
         with self.isolate_errors(job.spec.id):
             if self._prepare_job(job, now):
-                self._fail_if_unstartable(job, now)
+                self._update_startup_errors(job, now)
                 self._end_if_blocked(job, now)
                 self._end_if_unloggable(job, now)
                 self._plan_job(job, now)
+                self._fail_if_unstartable(job)
 
     def fail_job(self, job_id: str, error: Exception) -> None:
         if job := self.jobs.get(job_id):
@@ -160,13 +175,9 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _set_capacity(self, child: Child, capacity: Capacity) -> None:
         if child.capacity.slots_by_worker.keys() - capacity.slots_by_worker.keys():
-            self._workers_lost_at = max(self._workers_lost_at, child.last_received_at)
             text = f"failover: {child.name} lost workers" if capacity.site else f"failover: {child.name} was lost"
             for job_id in child.job_ids:
                 self._record_stage(self.jobs[job_id], text)
-        if capacity.slots_by_worker.keys() - child.capacity.slots_by_worker.keys():
-            for job_id in child.job_ids:
-                self.jobs[job_id].unstartable_sites.discard(child.name)
         super()._set_capacity(child, capacity)
         self.topology_version += 1
         self._priorities.slot_count = max(1, self.slot_count)
@@ -203,16 +214,17 @@ class MasterMachine(Parent[ClusterJob]):
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
-            job.unstartable_since, job.unstartable_sites = math.inf, set()
+            job.startup_errors = StartupErrors()
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
             job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
+        attempt_seconds = events.usage.slot_seconds / max(1, events.usage.chunk_count)
         for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
             elif job.has_plan and failure.chunk_index in job.ledger.owned:
-                job.availability.record_failure(failure, site, job.ledger.owned, now)
+                job.availability.record_failure(failure, site, job.ledger.owned, now, attempt_seconds)
                 self._planner.request_plan(job, now)
                 if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
@@ -228,7 +240,7 @@ class MasterMachine(Parent[ClusterJob]):
             job.availability.set_slow_roots(site.name, backlog.slow_roots)
             if backlog.startup_error:
                 job.availability.set_startable(site.name, False)
-                job.unstartable_sites.add(site.name)
+                job.planned.pop(site.name, None)
         if not job.unfinished_count:
             self._record_stage(job, "all chunks processed")
 
@@ -251,24 +263,24 @@ class MasterMachine(Parent[ClusterJob]):
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
         read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
         job.is_popular = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
+        local_by_site, readable = job.availability.local_by_site, job.availability.readable
         sites = [
             build_candidate(
-                self.children[name], local, job.availability.readable, now, job.deliveries.estimate_delay(name)
+                self.children[name], local_by_site[name], readable, now, job.deliveries.estimate_delay(name)
             )
-            for name, local in job.availability.local_by_site.items()
-            if not self._find_startup_error(job, name)
+            for name in job.startup_errors.list_usable_sites(local_by_site)
         ]
         for site in sites:
             site.excluded = job.availability.excluded_by_site[site.name]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
-        _, duplicates = self._planner.plan_job(job, sites, job.availability.readable, overdue_by_site, now)
+        _, duplicates = self._planner.plan_job(job, sites, readable, overdue_by_site, now)
         if job.estimator.estimate.is_measured:
             job.finish_seconds = max((site.finish_seconds for site in sites), default=math.inf)
         job.deliveries.update_paused_sites(sites)
         if stall := job.deliveries.find_stalled_outputs(job, sites, now):
             job.ledger.yield_claims(stall.site)
             duplicates.append((stall.idle_site, stall.chunks))
-        for name, chunks in duplicates:
+        for name, chunks in itertools.chain(duplicates, _iter_parallel_retries(job, sites)):
             self._send_grant(job, self.children[name], chunks, is_speculative=True)
         for name in job.recalled:
             self._notify_child(name, job.spec.id)
@@ -331,8 +343,8 @@ class MasterMachine(Parent[ClusterJob]):
         if not availability.local_by_site and any(site.capacity.is_changing_sites for site in self.children.values()):
             availability.blocked_since = now
             return
-        timeout = job.spec.options.unavailable_timeout if self.may_time_out and job.may_time_out(now) else math.inf
-        if ledger.owned.issubset(availability.abandoned) or availability.confirm_missing(ledger.owned, timeout, now):
+        is_missing = availability.confirm_missing(ledger.owned, self._get_timeout(job, now), now)
+        if ledger.owned.issubset(availability.abandoned) or (is_missing and not job.has_attempts):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 
     def _end_if_unloggable(self, job: ClusterJob, now: float) -> None:
@@ -349,17 +361,20 @@ class MasterMachine(Parent[ClusterJob]):
         job_report = self.children[site].report.job_reports.get(job.spec.id)
         return job_report.backlog.startup_error if job_report and job_report.backlog else None
 
-    def _fail_if_unstartable(self, job: ClusterJob, now: float) -> None:
-        """Workers that have left may be able to start the job, so it waits for them, up to `unavailable_timeout`."""
-        sites = job.availability.local_by_site
-        errors = [error for name in sites if (error := self._find_startup_error(job, name))]  # These expire.
-        if not (errors and job.unstartable_sites.issuperset(sites) and job.may_time_out(now)):
-            return
-        job.unstartable_since = min(job.unstartable_since, now)
-        # The previous leader may have saved the submission just before this term.
-        waiting_since = max(self._started_at, min(self._workers_lost_at, job.unstartable_since))
-        if now - waiting_since >= job.spec.options.unavailable_timeout:
-            self._end_query(EndQuery(job, Status.FAILED, f"no worker can start the analysis; {errors[0]}"))
+    def _update_startup_errors(self, job: ClusterJob, now: float) -> None:
+        errors_by_site = {name: self._find_startup_error(job, name) for name in job.availability.local_by_site}
+        job.startup_errors.update_errors(errors_by_site, self._get_timeout(job, now), now)
+
+    def _fail_if_unstartable(self, job: ClusterJob) -> None:
+        """The final round ends when no attempt is running or planned."""
+        if job.startup_errors.may_end_final_round(job.availability.local_by_site) and not (
+            job.has_attempts or any(job.planned.values())
+        ):
+            message = f"no worker can start the analysis; {job.startup_errors.message}"
+            self._end_query(EndQuery(job, Status.FAILED, message))
+
+    def _get_timeout(self, job: ClusterJob, now: float) -> float:
+        return job.spec.options.unavailable_timeout if self.may_time_out and job.may_time_out(now) else math.inf
 
     def _end_query(self, command: EndQuery) -> None:
         if not command.job.is_ending:

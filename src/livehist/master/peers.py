@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Callable
 
 from livehist.environment.profile import check_profile
@@ -17,8 +16,7 @@ POLL_INTERVAL_SECONDS = 0.5
 POLL_TIMEOUT_SECONDS = 1.0
 MAX_REPORT_AGE_SECONDS = 1.5
 ISOLATION_TIMEOUT_SECONDS = 5.0
-# A leader that hears some site resigns at most this often, since every master may lack a site.
-RESIGNATION_INTERVAL_SECONDS = 300.0
+MAX_RESIGNATION_COUNT = 4  # In favor of a master that is never elected.
 
 
 class Peers:
@@ -28,7 +26,8 @@ class Peers:
         self._settings = settings
         self._network = network
         self._report_times: dict[str, float] = {}  # By site.
-        self._resigned_at = -math.inf
+        self._resigned_terms: list[int] = []  # Those since `_connected_term` that ended for lack of a site.
+        self._connected_term = 0  # The last term of any master in which no site reached only other masters.
         self._has_matching_peer = False  # Whether another master has reported this one's profile.
 
     def record_report(self, site: str) -> None:
@@ -36,7 +35,7 @@ class Peers:
 
     def build_state(self) -> PeerState:
         sites = [site for site, time in self._report_times.items() if get_time() - time < MAX_REPORT_AGE_SECONDS]
-        return PeerState(sites, self._settings.profile)
+        return PeerState(sites, self._settings.profile, max(self._resigned_terms, default=0), self._connected_term)
 
     async def check_leader_profiles(self, get_leader_address: Callable[[], str | None]) -> None:
         """Compare profiles once with each new leader. One that alone differs may be the updated master."""
@@ -61,29 +60,41 @@ class Peers:
             check_profile(self._settings.profile, profiles[0], "every other master")
         return len(profiles) == len(states)
 
-    async def check_isolation(self, machine: MasterMachine) -> None:
+    async def check_isolation(self, machine: MasterMachine, term: int) -> None:
         """Raise `NotLeaderError` once a site has reached only other masters for `ISOLATION_TIMEOUT_SECONDS`.
 
-        If no master hears a site, the term goes on, so that its queries can end as incomplete.
+        If no master hears a site, or no master can do better, the term goes on, so that queries can end as incomplete.
         """
         deadlines: dict[str, float] = {}  # By site.
+        overheard_at = get_time()
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            sites = await self._list_overheard_sites(machine)
+            attached = {name for name, site in machine.children.items() if site.is_responsive(get_time())}
+            missing = set(self._settings.site_names) - attached
+            peers = list(filter(None, await self._fetch_peer_states())) if missing else []
+            if overheard := missing & {site for peer in peers for site in peer.reporting_sites}:
+                overheard_at = get_time()
+            is_connected = not missing or get_time() - overheard_at >= ISOLATION_TIMEOUT_SECONDS
+            self._expire_resignations([term * is_connected, *(peer.connected_term for peer in peers)])
+            sites = sorted(site for site in overheard if self._should_resign(site, peers, bool(attached)))
             deadlines = {site: deadlines.get(site, get_time() + ISOLATION_TIMEOUT_SECONDS) for site in sites}
             machine.may_time_out = not sites
             if isolated := [site for site, deadline in deadlines.items() if get_time() >= deadline]:
-                self._resigned_at = get_time()
+                self._resigned_terms.append(term)
                 raise NotLeaderError(f"for {ISOLATION_TIMEOUT_SECONDS:g} s, {isolated} have reached only other masters")
 
-    async def _list_overheard_sites(self, machine: MasterMachine) -> list[str]:
-        attached = {name for name, site in machine.children.items() if site.is_responsive(get_time())}
-        missing = [site for site in self._settings.site_names if site not in attached]
-        is_reachable = attached or self.build_state().reporting_sites
-        if not missing or (is_reachable and get_time() - self._resigned_at < RESIGNATION_INTERVAL_SECONDS):
-            return []
-        states = await self._fetch_peer_states()
-        return [site for site in missing if any(state and site in state.reporting_sites for state in states)]
+    def _expire_resignations(self, connected_terms: list[int]) -> None:
+        """A leader that has all sites shows that a change of leader can help."""
+        self._connected_term = max(self._connected_term, *connected_terms)
+        self._resigned_terms = [term for term in self._resigned_terms if term >= self._connected_term]
+
+    def _should_resign(self, site: str, peers: list[PeerState], has_sites: bool) -> bool:
+        """Every master may lack a site, so each resigns once, and again only for a master that has not."""
+        if not self._resigned_terms or not (has_sites or self.build_state().reporting_sites):
+            return True
+        min_term = max(1, self._connected_term)
+        has_successor = any(site in peer.reporting_sites and peer.resigned_term < min_term for peer in peers)
+        return has_successor and len(self._resigned_terms) < MAX_RESIGNATION_COUNT
 
     async def _fetch_peer_states(self) -> list[PeerState | None]:
         addresses = (address for address in self._settings.master_addresses if address != self._settings.address)

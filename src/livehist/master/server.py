@@ -134,7 +134,7 @@ class MasterServer:
         self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))
-        self._leader.tasks.spawn(self._start_leader(self._leader))
+        self._leader.tasks.spawn(self._start_leader(self._leader, store.term))
         metrics.IS_LEADER.set(1)
         try:
             await self._leader.tasks.supervise()
@@ -147,13 +147,13 @@ class MasterServer:
         address, master_addresses = self._settings.address, self._settings.master_addresses
         return replication.ReplicatedBlobStore(self._blobs, self._network, address, master_addresses, term)
 
-    async def _start_leader(self, leader: Leader) -> None:
+    async def _start_leader(self, leader: Leader, term: int) -> None:
         await self._peers.check_own_profile()
         await leader.load()
         await self._election.wait_for_lease_start()
         await leader.start()
         self._preloader.set_keys([])  # The jobs now reference their plans.
-        await self._peers.check_isolation(leader.machine)
+        await self._peers.check_isolation(leader.machine, term)
 
     async def _probe_master(self, address: str) -> None:
         await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)

@@ -50,6 +50,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     omits_empty_files: bool = False
     partition_types: PartitionTypes = PartitionTypes()
     empty_file_share: float = 1.0
+    has_failed_slowly: bool = False  # An earlier attempt has waited long for its storage.
 
     def list_entries(self) -> range | BitMap:
         """Return the entries of the chunk's events."""

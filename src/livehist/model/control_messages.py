@@ -35,7 +35,7 @@ class Backlog(Struct, array_like=True):
     """What a parent needs to balance a job between its children. The bitmaps are subsets of `JobReport.working`.
 
     `queued` chunks are unstarted. The others need about `started_seconds` more slot time.
-    `startup_error` is set once no worker of the site has been able to start the job's code for its timeout.
+    `startup_error` is set for a while after the site's workers have failed to start the job. See `StartupFailures`.
     """
 
     queued: BitMap = field(default_factory=BitMap)

@@ -50,6 +50,8 @@ class GetPeerState(Message):
 class PeerState(Message):
     reporting_sites: list[str]  # Those whose reports have just reached the master.
     profile: dict[str, str]
+    resigned_term: int = 0  # Its last term that ended for lack of a site.
+    connected_term: int = 0  # Its last term in which no site reached only other masters.
 
 
 class PreloadPlans(Message):

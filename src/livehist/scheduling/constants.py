@@ -16,6 +16,7 @@ STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been mea
 STARVED_SLOWDOWN = 6.0  # Of a worker's daemon, by other programs. It must also be slow among the site's workers.
 SLOW_ROOT_RETRY_SECONDS = 60.0
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
+READER_COUNT = 3  # The workers of a site that try a failing read before its sub-master, and in the final retry.
 
 # Order. A job's length is in seconds of all slots of the cluster.
 MIN_LENGTH_SECONDS = 0.01

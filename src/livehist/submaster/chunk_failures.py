@@ -1,9 +1,11 @@
 """The workers at which the chunks of one job have failed, so that a retry goes to another worker."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection
 
 from pyroaring import BitMap
+
+from livehist.scheduling import constants
 
 MAX_WORKERS_PER_CHUNK = 16
 SUSPICION_SECONDS = 10.0  # Longer than the leader's backoff between retries.
@@ -13,16 +15,34 @@ class ChunkFailures:
     """The records outlive a chunk's return to the leader, which grants it again.
 
     A worker is suspect for `SUSPICION_SECONDS` after a failure, unless a chunk succeeds there.
+    Every worker may lack a mount, so a chunk whose read has failed at several is `relayed`: its next attempt reads
+    through the sub-master. A failure of that read does not count against the worker.
     """
 
     def __init__(self) -> None:
         self._workers_by_chunk: defaultdict[int, list[str]] = defaultdict(list)  # The latest is last.
         self._chunks_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
         self._suspicion_deadlines: dict[str, float] = {}  # By worker.
+        self._read_failure_counts: Counter[int] = Counter()  # By chunk, since its last relayed read.
+        self._relayed_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.chunks = BitMap()
+        self.relayed = BitMap()
 
-    def record_failure(self, index: int, worker: str, worker_count: int, now: float) -> None:
+    def record_packet(self, worker: str, chunks: BitMap, is_relayed: bool) -> None:
+        if is_relayed:
+            self._relayed_by_worker[worker] |= chunks
+        elif worker in self._relayed_by_worker:
+            self._relayed_by_worker[worker] -= chunks
+
+    def record_failure(self, index: int, is_read: bool, worker: str, worker_count: int, now: float) -> None:
         """Once the chunk has failed at all `worker_count` workers, the one with the oldest failure may retry it."""
+        if is_read and index in self._relayed_by_worker[worker]:
+            self._read_failure_counts[index] = 0
+            self.relayed.discard(index)
+            return
+        self._read_failure_counts[index] += is_read
+        if self._read_failure_counts[index] >= max(1, min(constants.READER_COUNT, worker_count)):
+            self.relayed.add(index)
         workers = self._workers_by_chunk[index]
         workers[:] = [*(name for name in workers if name != worker), worker]
         self._chunks_by_worker[worker].add(index)

@@ -1,5 +1,6 @@
 """The chunks that each worker of a site can read, and the replica from which it reads them."""
 
+import functools
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable
@@ -81,11 +82,19 @@ class Locality:
                 roots.append(root)
         return roots
 
-    def build_assignment(self, job: SiteJob, worker: Child, indexes: Iterable[int]) -> Assignment:
+    def compute_relayed_chunks(self, job: SiteJob, indexes: Iterable[int]) -> BitMap:
+        """Return those of `indexes` that are to be read through the sub-master, although workers have their root."""
+        if not job.chunk_failures.relayed:
+            return BitMap()
+        roots = self._own_capacity.servers_by_root.keys() & self.workers_by_root.keys()
+        return job.chunk_failures.relayed & BitMap(indexes) & _unite_roots(job, roots)
+
+    def build_assignment(self, job: SiteJob, worker: Child, indexes: Iterable[int], is_relayed: bool) -> Assignment:
         """Narrow each chunk to one replica, and omit those that `worker` cannot read."""
         assignment = Assignment([])
+        select_replica = self._select_own_replica if is_relayed else functools.partial(self._select_replica, job)
         for chunk in map(job.chunks.__getitem__, indexes):
-            if replica := self._select_replica(job, worker, chunk, assignment):
+            if replica := select_replica(worker, chunk, assignment):
                 assignment.chunks.append(chunk.restrict_replicas((replica,)) if chunk.file.replicas[1:] else chunk)
                 if chunk.file.name in job.cost_factors:
                     assignment.cost_factors[chunk.file.name] = job.cost_factors[chunk.file.name]
@@ -115,11 +124,15 @@ class Locality:
                 assignment.servers[replica] = server.report.address
                 assignment.is_cross_site |= server.capacity.site != worker.capacity.site
                 return replica
-            if self._is_served_by_submaster(replica):
-                assignment.servers[replica] = self._own_capacity.servers_by_root[replica][0]
-                assignment.is_cross_site |= self._own_capacity.site != worker.capacity.site
-                return replica
+            if replica in self._own_capacity.servers_by_root:
+                return self._select_own_replica(worker, chunk, assignment)
         return None
+
+    def _select_own_replica(self, worker: Child, chunk: Chunk, assignment: Assignment) -> str:
+        replica = next(filter(self._own_capacity.servers_by_root.__contains__, chunk.file.replicas))
+        assignment.servers[replica] = self._own_capacity.servers_by_root[replica][0]
+        assignment.is_cross_site |= self._own_capacity.site != worker.capacity.site
+        return replica
 
     def _is_served_by_submaster(self, root: str) -> bool:
         return root in self._own_capacity.servers_by_root and root not in self.workers_by_root

@@ -310,8 +310,7 @@ class SubmasterMachine:
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()
-            workers = (name for name, worker in self.packetizer.children.items() if worker.slot_count)
-            job_report.backlog.startup_error = job.startup_failures.find_site_error(workers, now)
+            job_report.backlog.startup_error = job.startup_failures.get_site_error(now)
             job.contested |= job_report.backlog.overdue
             job_report.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
         return job_report

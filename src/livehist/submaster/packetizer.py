@@ -125,22 +125,32 @@ class Packetizer(OutputCollector):
             job.factor_deadline = now + constants.PACKET_SECONDS
         job.estimator.add_sample(worker.name, worker.slot_count, events)
         if events.startup_error:
-            job.startup_failures.record_failure(worker.name, events.startup_error, now)
-            job.planned.pop(worker.name, None)
-            self._planner.request_plan(job, now)
+            self._record_startup_error(job, worker, events.startup_error, now)
         elif events.usage.chunk_count:
-            job.startup_failures.clear_worker(worker.name)
+            job.startup_failures.record_attempt(worker.name)
         for root, is_slow in events.is_slow_by_root.items():
             self._classify_root(job, root, is_slow, now)
-        if failed := BitMap(item.chunk_index for item in events.failures if item.kind is not FailureKind.USER):
-            worker_count = sum(bool(child.slot_count) for child in self.children.values())
-            for index in failed:
-                job.chunk_failures.record_failure(index, worker.name, worker_count, now)
-            job.planned[worker.name] -= failed
+        if kinds := {item.chunk_index: item.kind for item in events.failures if item.kind is not FailureKind.USER}:
+            worker_count = len(self._list_active_workers())
+            for index, kind in kinds.items():
+                job.chunk_failures.record_failure(index, kind is FailureKind.READ, worker.name, worker_count, now)
+            job.planned[worker.name] -= BitMap(kinds)
         if events.weight:
             job.chunk_failures.record_success(worker.name)
         if events.failures:  # The master decides what happens to a failed chunk.
             self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
+
+    def _record_startup_error(self, job: SiteJob, worker: Child, message: str, now: float) -> None:
+        job.startup_failures.record_failure(worker.name, now)
+        job.planned.pop(worker.name, None)
+        self._planner.request_plan(job, now)
+        busy_workers = [name for name in job.ledger.holders if job.compute_unfinished(name)]
+        if job.startup_failures.has_round_failed(self._list_active_workers(), busy_workers, now):
+            job.startup_failures.set_site_error(f"{worker.name}: {message}", now)
+            self._return_chunks(job, job.ledger.owned - job.ledger.claimed - job.ledger.received)
+
+    def _list_active_workers(self) -> list[str]:
+        return [name for name, worker in self.children.items() if worker.slot_count]
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
         pending_count = len(job.ledger.pending)
@@ -163,7 +173,7 @@ class Packetizer(OutputCollector):
         super()._remove_child(child)
         self._packets.remove_worker(child.name)
         for job in self.jobs.values():
-            job.startup_failures.clear_worker(child.name)
+            job.startup_failures.remove_worker(child.name)
 
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
@@ -207,10 +217,10 @@ class Packetizer(OutputCollector):
     def _build_candidates(self, job: SiteJob, now: float) -> list[Candidate]:
         common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job)
         candidates = []
-        for name, worker in self.children.items():
-            if worker.slot_count and not job.startup_failures.is_in_backoff(name, now):
-                local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
-                candidates.append(build_candidate(worker, local, nearby[name], now))
+        for name in job.startup_failures.list_usable_workers(self._list_active_workers(), now):
+            worker = self.children[name]
+            local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
+            candidates.append(build_candidate(worker, local, nearby[name], now))
         candidates = [item for item in candidates if not self._should_only_serve(job, item)] or candidates
         exclusions = job.chunk_failures.compute_exclusions([item.name for item in candidates], job.ledger.owned, now)
         for candidate in candidates if exclusions else ():
@@ -275,16 +285,26 @@ class Packetizer(OutputCollector):
                     self._send_packet(worker, job, part)
 
     def _send_packet(self, worker: Child, job: SiteJob, indexes: Sequence[int], is_speculative: bool = False) -> None:
+        """An assignment has one server per storage root, so relayed chunks get their own."""
+        if relayed := self.locality.compute_relayed_chunks(job, indexes):
+            self._send_assignment(worker, job, list(relayed), is_speculative, is_relayed=True)
+            indexes = [index for index in indexes if index not in relayed]
+        self._send_assignment(worker, job, indexes, is_speculative, is_relayed=False)
+
+    def _send_assignment(
+        self, worker: Child, job: SiteJob, indexes: Sequence[int], is_speculative: bool, is_relayed: bool
+    ) -> None:
         """Chunks beyond the worker's budget stay pending, and are offered again after the job's next plan."""
         indexes = [index for index in indexes if index in job.chunks]  # An earlier packet may have returned some.
-        if worker.budget.is_exhausted:
+        if worker.budget.is_exhausted or not indexes:
             return
         selected = worker.budget.select_chunks(self._sequence, indexes, job.list_chunks)
         indexes = indexes[: len(selected)]
-        assignment = self.locality.build_assignment(job, worker, indexes)
+        assignment = self.locality.build_assignment(job, worker, indexes, is_relayed)
         assignment.is_speculative = is_speculative
         if chunks := BitMap([chunk.index for chunk in assignment.chunks]):
             self._assign(worker, job, assignment)
+            job.chunk_failures.record_packet(worker.name, chunks, is_relayed)
             if worker.name in job.recalled:
                 job.recalled[worker.name] -= chunks
             self._packets.update_queue(job, worker.name, is_issued=True)

@@ -19,7 +19,7 @@ class SiteJob(PlannedJob):
 
     def __init__(self, spec: Job) -> None:
         super().__init__(spec)
-        self.startup_failures = StartupFailures(spec.options.unavailable_timeout)
+        self.startup_failures = StartupFailures()
         self.chunk_failures = ChunkFailures()
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)

@@ -1,47 +1,70 @@
-"""The workers of a site that cannot fetch, store or start the code of one job."""
+"""The workers of a site that cannot fetch, store or start the code of one job, or store its files."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 MIN_BACKOFF_SECONDS = 0.5
 MAX_BACKOFF_SECONDS = 8.0
-SITE_ERROR_SECONDS = 8.0  # A site's error expires this long after its last failure, so that it gets chunks again.
-MIN_TIMEOUT_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
+ROTATION_SECONDS = 2.0  # For this long after a failure, chunks go only to workers that have not failed in the round.
+SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again.
+MIN_FAILURE_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
+MIN_FAILED_WORKER_COUNT = 3
 
 
 class _Failure(NamedTuple):
     first_at: float
     last_at: float
-    message: str
 
 
 class StartupFailures:
-    def __init__(self, unavailable_timeout: float) -> None:
-        self._timeout = max(unavailable_timeout, MIN_TIMEOUT_SECONDS)
+    """A round tries one worker after another. It ends with an attempted chunk, or with an error of the site."""
+
+    def __init__(self) -> None:
         self._by_worker: dict[str, _Failure] = {}
+        self._failing_since = math.inf  # No chunk has been attempted at the site since then.
+        self._round: dict[str, float] = {}  # By worker: the time of its first failure in this round.
+        self._failed_at = -math.inf
+        self._error, self._error_deadline = "", -math.inf
 
-    def record_failure(self, worker: str, message: str, now: float) -> None:
+    def record_failure(self, worker: str, now: float) -> None:
         previous = self._by_worker.get(worker)
-        self._by_worker[worker] = _Failure(previous.first_at if previous else now, now, message)
+        self._by_worker[worker] = _Failure(previous.first_at if previous else now, now)
+        self._failing_since, self._failed_at = min(self._failing_since, now), now
+        self._round.setdefault(worker, now)
 
-    def clear_worker(self, worker: str) -> None:
+    def record_attempt(self, worker: str) -> None:
+        self.remove_worker(worker)
+        self._failing_since, self._error_deadline = math.inf, -math.inf
+        self._round.clear()
+
+    def remove_worker(self, worker: str) -> None:
         self._by_worker.pop(worker, None)
 
-    def is_in_backoff(self, worker: str, now: float) -> bool:
-        """Return whether other workers should take over the chunks of `worker`. The backoff doubles."""
+    def list_usable_workers(self, workers: Collection[str], now: float) -> Collection[str]:
+        """Return those of `workers` that may get chunks. The backoff of a failing worker doubles."""
+        if not self._by_worker:
+            return workers
+        if now < self._failed_at + ROTATION_SECONDS:
+            workers = [name for name in workers if name not in self._round] or workers
+        return [name for name in workers if not self._is_in_backoff(name, now)]
+
+    def has_round_failed(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> bool:
+        """Return whether all `workers` have failed. A job with few chunks stops at several, unless another is busy."""
+        if now - self._failing_since < MIN_FAILURE_SECONDS or not all(map(self._round.__contains__, busy_workers)):
+            return False
+        has_lasted = now - min(self._round.values(), default=now) >= MIN_FAILURE_SECONDS
+        return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.keys() >= set(workers)
+
+    def set_site_error(self, message: str, now: float) -> None:
+        self._error, self._error_deadline = message, now + SITE_ERROR_SECONDS
+        self._round.clear()
+
+    def get_site_error(self, now: float) -> str | None:
+        return self._error if now < self._error_deadline else None
+
+    def _is_in_backoff(self, worker: str, now: float) -> bool:
         if (failure := self._by_worker.get(worker)) is None:
             return False
         backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS)
         return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
-
-    def find_site_error(self, workers: Iterable[str], now: float) -> str | None:
-        """Return a message if each of `workers` has been failing for the timeout, and one has failed recently."""
-        if all(now - failure.last_at >= SITE_ERROR_SECONDS for failure in self._by_worker.values()):
-            return None
-        message = None
-        for worker in workers:
-            failure = self._by_worker.get(worker)
-            if failure is None or failure.last_at - failure.first_at < self._timeout:
-                return None
-            message = f"{worker}: {failure.message}"
-        return message

@@ -54,6 +54,12 @@ _response_seconds: dict[str, float] = {}  # By server: the longest so far, witho
 # During an outage, a file whose request has timed out fails without a request for this long, whatever its chunk count.
 FILE_RETRY_SECONDS = 2.0
 _timeouts: dict[str, tuple[float, str]] = {}  # By URL: the time of the next request, and the message until then.
+_urls_without_retries: set[str] = set()
+
+
+def disable_retries(url: str) -> None:
+    """Give the next request for `url` one attempt, since the scheduler is already repeating it."""
+    _urls_without_retries.add(url)
 
 
 def compute_timeout(byte_count: int = 0, policy: RetryPolicy | None = None) -> float:
@@ -83,8 +89,9 @@ def call_with_retries(request: Callable[[], T], url: str, byte_count: int = 0) -
     server = urlsplit(url).netloc
     is_open = any(time.monotonic() < _outage_deadlines.get(key, 0.0) for key in (server, url))
     policy = OUTAGE_POLICY if is_open else POLICY
-    if not is_open and len(_failed_urls.get(server, ())) >= MAX_FAILED_URL_COUNT:
+    if url in _urls_without_retries or len(_failed_urls.get(server, ())) >= MAX_FAILED_URL_COUNT:
         policy = replace(policy, attempt_count=1)
+        _urls_without_retries.discard(url)
     retry_at, message = _timeouts.get(url, (0.0, ""))
     if policy is OUTAGE_POLICY and time.monotonic() < retry_at:
         raise ReadError(message)

@@ -1,6 +1,6 @@
 """Reads a friend's file from its nearest working replica. The scheduler places a chunk by its main file alone."""
 
-from collections.abc import AsyncIterator, Container, Iterable
+from collections.abc import AsyncIterator, Container, Iterable, Mapping
 
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
@@ -37,7 +37,8 @@ class FriendReader:
                 others = [item for item in self._suspect_replicas_by_name.get(name, ()) if item != replica]
                 self._suspect_replicas_by_name[name] = [*others, replica]
 
-    async def serve_read(self, spec: RunSpec, request: ReadRemote) -> list[Buffer]:
+    async def serve_read(self, spec: RunSpec, assigned_servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
+        """`assigned_servers` replace the node's own mounts, which a retried chunk may lack."""
         chunk = spec.get_chunk(request.position)
         if request.friend_index is None or not 0 <= request.friend_index < len(chunk.file.friends):
             raise ReadError(f"{chunk.file.name} has no friend at index {request.friend_index}")
@@ -45,6 +46,8 @@ class FriendReader:
         reason = "no replica is reachable"
         async for replica, servers in self._iter_replicas(part.file):
             friend_chunk = replace(chunk, file=part.file, start=0, stop=0).restrict_replicas((replica,))
+            if replica in self._own_roots and replica in assigned_servers:
+                servers = {replica: assigned_servers[replica]}
             try:
                 is_path = self._directory is None and replica not in self._own_roots
                 location = FileLocation(replica, None) if is_path else self._reads.locate_file(friend_chunk, servers)

@@ -122,16 +122,18 @@ class ReadService:
     def locate_file(self, chunk: Chunk, servers: Mapping[str, str]) -> FileLocation | None:
         """Return the path or URL of the chunk's first replica, or None if one of `servers` serves it."""
         replica = chunk.file.replicas[0]
+        if replica in servers:
+            return None
         if (root := self._roots.get(replica)) is not None:
             location = join_location(root.location, chunk.file.name)
             hung_paths.check_path(location)
             has_cached_blocks = self._cache.touch_entry(compute_marker_key(chunk))
-            return FileLocation(location, root.index_directory, self._cache.is_persistent, has_cached_blocks)
+            return FileLocation(
+                location, root.index_directory, self._cache.is_persistent, has_cached_blocks, chunk.has_failed_slowly
+            )
         if is_url(replica):
-            return FileLocation(replica, None)
-        if replica not in servers:
-            raise ReadError("no node serves this storage root")
-        return None
+            return FileLocation(replica, None, has_failed_slowly=chunk.has_failed_slowly)
+        raise ReadError("no node serves this storage root")
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         with suppress(LivehistError):  # The chunk reports it when it runs.

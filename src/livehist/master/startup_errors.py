@@ -1,0 +1,40 @@
+"""The sites that cannot start one job. This decides which sites try it next, and when its query fails."""
+
+import math
+from collections.abc import Collection, Mapping
+
+
+class StartupErrors:
+    """The errors since the job's last finished packet.
+
+    The timeout starts once every site has had an error. In the final round after it, each site gets chunks until its
+    next error.
+    """
+
+    def __init__(self) -> None:
+        self.message = ""
+        self._current_sites: set[str] = set()
+        self._failed_sites: set[str] = set()
+        self._final_sites: set[str] = set()  # Those that have failed in the final round.
+        self._failing_since = math.inf
+
+    def update_errors(self, errors_by_site: Mapping[str, str | None], timeout: float, now: float) -> None:
+        """`errors_by_site` has every site with workers."""
+        previous_sites, self._current_sites = self._current_sites, set(filter(errors_by_site.get, errors_by_site))
+        self._failed_sites |= self._current_sites
+        self.message = next(filter(None, errors_by_site.values()), self.message)
+        if errors_by_site and self._failed_sites.issuperset(errors_by_site):
+            self._failing_since = min(self._failing_since, now)
+        if now - self._failing_since >= timeout:
+            self._final_sites |= self._current_sites - previous_sites
+
+    def list_usable_sites(self, sites: Collection[str]) -> list[str]:
+        """A site that fails passes its chunks to those that have not, since two sites could otherwise alternate."""
+        if self._current_sites and (untried := [site for site in sites if site not in self._failed_sites]):
+            return untried
+        return [site for site in sites if site not in self._final_sites | self._current_sites]
+
+    def may_end_final_round(self, sites: Collection[str]) -> bool:
+        """A site whose error precedes the timeout is tried again once that error expires."""
+        has_final_error = not self._final_sites.isdisjoint(sites)
+        return has_final_error and self._failed_sites.issuperset(sites) and self._current_sites <= self._final_sites

@@ -1,0 +1,62 @@
+"""A query fails if no worker can start it or store its files, and only then."""
+
+import asyncio
+
+import pytest
+
+from livehist.model.queries import Status
+from tests.simulation.scripted import run_script
+
+
+def list_workers(sites, worker_count):
+    return [f"{site}w{index}" for site in sites for index in range(worker_count)]
+
+
+def run_one_chunk(monkeypatch, function, attempt_seconds, sites, worker_count, unstartable_workers, **options):
+    """Only s0 stores the chunk. A worker that cannot start it fails after `attempt_seconds`."""
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_COUNT", 1)
+    monkeypatch.setattr("tests.simulation.executors.STARTUP_RETRY_SECONDS", attempt_seconds)
+    run_script(
+        monkeypatch,
+        function,
+        replicas=[("s0-root",)],
+        sites=sites,
+        worker_count=worker_count,
+        unstartable_workers=unstartable_workers,
+        options={"speculation": False} | options,
+    )
+
+
+@pytest.mark.parametrize(("worker_count", "attempt_seconds"), [(1, 12), (4, 12), (24, 0.5)])
+def test_query_with_fewer_chunks_than_workers_fails(monkeypatch, worker_count, attempt_seconds):
+    async def wait_for_failure(script):
+        assert await script.wait_for_status(timeout=100 + 15 * attempt_seconds) is Status.FAILED
+
+    sites = ["s0", "s1", "s2"]
+    run_one_chunk(
+        monkeypatch, wait_for_failure, attempt_seconds, sites, worker_count, list_workers(sites, worker_count)
+    )
+
+
+@pytest.mark.parametrize("working_index", [0, 7, 15])
+def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_index):
+    async def wait_for_end(script):
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+
+    workers = list_workers(["s0", "s1"], 8)
+    del workers[working_index]
+    run_one_chunk(monkeypatch, wait_for_end, 0.5, ["s0", "s1"], 8, workers)
+
+
+@pytest.mark.parametrize("recovery_seconds", [15, 30, 45])
+def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet(monkeypatch, recovery_seconds):
+    async def recover_site(script):
+        await asyncio.sleep(recovery_seconds)
+        script.history.query.unstartable_workers.remove("s0w0")
+        assert await script.wait_for_status(timeout=200) is Status.COMPLETE
+
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_COUNT", 2)
+    monkeypatch.setattr("tests.simulation.executors.STARTUP_RETRY_SECONDS", 12.0)
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 60.0)
+    options = {"unavailable_timeout": 25}
+    run_script(monkeypatch, recover_site, worker_count=1, unstartable_workers=["s0w0", "s1w0"], options=options)
