@@ -75,6 +75,7 @@ class AnalysisLoader:
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
+        self._set_orders = environment.set_orders
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
@@ -163,7 +164,8 @@ class AnalysisLoader:
             self._import_check.import_modules()
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
-        analysis = (unpickler := AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans)).load()
+        unpickler = AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans, self._set_orders)
+        analysis = unpickler.load()
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
         self._function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])

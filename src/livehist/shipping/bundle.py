@@ -22,6 +22,7 @@ from livehist.shipping.client_caches import ClientCache, Reductions, find_client
 from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.explicit_settings import list_explicit_names
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
+from livehist.shipping.iterated_sets import list_set_orders
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
@@ -84,10 +85,10 @@ def build_bundle(
         pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
     directories = list_client_directories(bundle_files)
     caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
-    strings = pickler.strings | changes.absolute_paths
+    strings, final_pickler = pickler.strings | changes.absolute_paths, pickler
     if caches:
-        cache_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
-        strings |= cache_pickler.strings
+        final_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
+        strings |= final_pickler.strings
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
@@ -117,6 +118,7 @@ def build_bundle(
         list_ambiguous_paths(paths, collector.paths, contents),
         list_installed_packages(),
         b"" if "TZ" in environment else read_time_zone(),
+        list_set_orders(final_pickler, changes.expected_import.module_names),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
@@ -142,7 +144,8 @@ def _pickle_analysis(
         if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
             analysis = AnalysisWithFilledHistograms(analysis, histograms)
         if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
-            content = dump_analysis(AnalysisPickler(reductions | (omissions or {}), evaluated_names))
+            content = dump_analysis(final_pickler := AnalysisPickler(reductions | (omissions or {}), evaluated_names))
+            pickler.sets = final_pickler.sets
         return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error

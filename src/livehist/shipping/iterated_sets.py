@@ -3,13 +3,15 @@
 import dis
 import functools
 import itertools
-from collections.abc import Iterable
-from types import CodeType, FunctionType
+from collections import Counter
+from collections.abc import Collection, Iterable
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.expected_import import Candidate
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.pickling import AnalysisPickler
 
 
 @functools.lru_cache(maxsize=4096)
@@ -42,3 +44,28 @@ def find_iterated_set(candidates: Iterable[Candidate], used_values: list[Any]) -
         if (name, False) in uses or (name, True) not in uses:
             return str(variable)
     return None
+
+
+def list_set_orders(pickler: AnalysisPickler, module_names: Collection[str]) -> dict[int, list[int]]:
+    """Return, by index in `pickler.sets`, the order of each set that the user's code may iterate.
+
+    An order has indexes into the pickled members. It is empty if those are in the order of the set.
+    """
+    if not pickler.sets:
+        return {}
+    member_test_counts, skipped_ids = Counter[int](), set[int]()
+    for function in pickler.functions:
+        uses = _list_uses(function.__code__)
+        names = {name for name, _ in uses if (name, False) not in uses}
+        member_test_counts.update(id(function.__globals__.get(name)) for name in names)
+        skipped_ids.update(id(item) for code in iter_code_objects(function.__code__) for item in code.co_consts)
+    own_names = {"__main__", "argparse", "types", *module_names}
+    for value in pickler.objects.values():
+        if type(value).__module__ not in own_names and not callable(value) and not isinstance(value, ModuleType):
+            skipped_ids.update(map(id, getattr(value, "__dict__", {}).values()))  # A library's own sets.
+    orders = {}
+    for index, (value, members) in enumerate(pickler.sets):
+        if id(value) not in skipped_ids and pickler.set_reference_counts[id(value)] > member_test_counts[id(value)]:
+            index_by_member = {member: position for position, member in enumerate(members)}
+            orders[index] = [] if list(value) == members else [index_by_member[member] for member in value]
+    return orders

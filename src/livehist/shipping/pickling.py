@@ -10,6 +10,7 @@ import random
 import re
 import sys
 import threading
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from contextvars import Context, ContextVar
@@ -27,6 +28,7 @@ from cloudpickle.cloudpickle import (
     dynamic_subimport,
 )
 
+from livehist.model.ordered_sets import build_ordered_set
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
 
@@ -155,6 +157,13 @@ def list_code_names(code: CodeType) -> list[str]:
     return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
 
+def _is_plain_member(value: Any) -> bool:
+    """Such a member cannot refer to its set."""
+    if type(value) is tuple:
+        return all(map(_is_plain_member, value))
+    return type(value) in SCALAR_TYPES or issubclass(type(value), np.number | np.character)
+
+
 class _BoundedFile(io.BytesIO):
     def __init__(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
@@ -191,7 +200,9 @@ class AnalysisPickler(cloudpickle.Pickler):
         for index, generator in enumerate(list_global_generators()):
             self._reductions[id(generator)] = _get_global_generator, (index,)
         self._source_names: dict[str, str] = {}
-        self._sorted_sets: dict[int, tuple[object, tuple[type, list[str]]]] = {}
+        self.sets: list[tuple[Any, list[Any]]] = []  # Those of plain members, with the list that is pickled for each.
+        self.set_reference_counts = Counter[int]()  # By ID.
+        self._set_identifiers: dict[int, tuple[type, list[Any], int]] = {}
 
     def dump_bytes(self, value: object) -> bytes:
         self.dump(value)
@@ -212,9 +223,14 @@ class AnalysisPickler(cloudpickle.Pickler):
         if type(value) in SCALAR_TYPES:
             return None
         self.objects[id(value)] = value
-        if type(value) in (set, frozenset) and len(value) > 1 and all(type(item) is str for item in value):
-            return self._sorted_sets.setdefault(id(value), (value, (type(value), sorted(value))))[1]
-        return None
+        if type(value) not in (set, frozenset) or len(value) < 2:
+            return None
+        if id(value) not in self._set_identifiers and all(map(_is_plain_member, value)):
+            members = sorted(value) if all(type(item) is str for item in value) else list(value)
+            self._set_identifiers[id(value)] = type(value), members, len(self.sets)
+            self.sets.append((value, members))
+        self.set_reference_counts[id(value)] += 1
+        return self._set_identifiers.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
@@ -276,11 +292,14 @@ class AnalysisPickler(cloudpickle.Pickler):
 
 
 class AnalysisUnpickler(pickle.Unpickler):
-    """With `counts_booleans`, a coffea processor's booleans are merged as in releases 2d79583 and 0b0f531."""
+    """With `counts_booleans`, a coffea processor's booleans are merged as in releases 2d79583 and 0b0f531.
 
-    def __init__(self, data: bytes, counts_booleans: bool = False) -> None:
+    `set_orders` is from `list_set_orders`.
+    """
+
+    def __init__(self, data: bytes, counts_booleans: bool = False, set_orders: Mapping[int, list[int]] = {}) -> None:
         super().__init__(io.BytesIO(data))
-        self._counts_booleans = counts_booleans
+        self._counts_booleans, self._set_orders = counts_booleans, set_orders
         self._sets: dict[int, object] = {}
 
     def find_class(self, module_name: str, name: str) -> Any:
@@ -289,6 +308,10 @@ class AnalysisUnpickler(pickle.Unpickler):
             name = "CountingProcessorAnalysis"
         return super().find_class(re.sub(r"^livehist\.execution\.", f"{__package__}.", module_name), name)
 
-    def persistent_load(self, identifier: tuple[type, list[str]]) -> object:
-        set_type, items = identifier
-        return self._sets.setdefault(id(items), set_type(items))
+    def persistent_load(self, identifier: tuple[Any, ...]) -> object:
+        set_type, items, *indexes = identifier  # Format versions before 4 have no index.
+        if id(items) not in self._sets:
+            order = self._set_orders.get(indexes[0]) if indexes else None
+            members = [items[index] for index in order] if order else items
+            self._sets[id(items)] = set_type(items) if order is None else build_ordered_set(set_type, members)
+        return self._sets[id(items)]

@@ -46,6 +46,7 @@ class QueryEnvironment(Struct, frozen=True):
     ambiguous_paths: dict[bytes, bytes] = {}
     installed_packages: list[str] = []
     time_zone: bytes = b""
+    set_orders: dict[int, list[int]] = {}
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:

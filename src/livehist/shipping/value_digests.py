@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
+from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.pickling import get_context_values, is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
@@ -57,7 +58,7 @@ def _describe_instructions(code: CodeType) -> str:
 
 def _get_type_name(value: object) -> str:
     """An executor has its own class of numba functions."""
-    return type(value).__qualname__.replace("SharingDispatcher", "CPUDispatcher")
+    return str(get_plain_class(type(value)).__qualname__).replace("SharingDispatcher", "CPUDispatcher")
 
 
 def _list_function_parts(function: FunctionType) -> list[Any]:

@@ -3,6 +3,8 @@
 import importlib
 from typing import Any
 
+from livehist.model.ordered_sets import get_plain_class
+
 _CLASS_NAMES_BY_MODULE = {
     "builtins": ("int", "float", "bool", "list", "tuple", "set", "frozenset", "dict"),
     "collections": ("defaultdict", "OrderedDict", "Counter"),
@@ -19,7 +21,7 @@ _MODULE_BY_CLASS_NAME = {name: module for module, names in _CLASS_NAMES_BY_MODUL
 
 def get_class_name(value_class: Any) -> Any:
     """Return the name of a known class, and an empty string for anything else."""
-    name = getattr(value_class, "__name__", "")
+    name = getattr(value_class := get_plain_class(value_class), "__name__", "")
     return name if name in _MODULE_BY_CLASS_NAME and _MODULE_BY_CLASS_NAME[name] == value_class.__module__ else ""
 
 

@@ -9,6 +9,7 @@ from numpy.lib.format import descr_to_dtype, dtype_to_descr
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.model.codec import Buffer
+from livehist.model.ordered_sets import get_plain_class
 from livehist.outputs.encoding.plain_classes import has_named_class, restore_value, split_value
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 
@@ -33,7 +34,7 @@ def _to_tagged(value: Any, depth: int, split_other: Callable[[Any], Any] | None)
         return value if value.bit_length() < 64 else ["int", encode_integer(value)]
     if depth > MAX_NESTING_DEPTH:
         raise OutputError(f"values are nested more than {MAX_NESTING_DEPTH} levels deep")
-    if value_type in (list, tuple, set, frozenset):
+    if (value_type := get_plain_class(value_type)) in (list, tuple, set, frozenset):
         tag, items = value_type.__name__, value
     elif has_named_class(value):
         tag, items = "named", split_value(value)
