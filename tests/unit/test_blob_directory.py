@@ -91,6 +91,14 @@ def test_small_write_does_not_wait_for_bulk_writes(store, monkeypatch):
     assert results == [True] * 11
 
 
+def test_blob_is_not_deleted_before_the_admission(tmp_path):
+    store = blobs.DirectoryBlobStore(tmp_path, Mock(side_effect=[False, True]))
+    asyncio.run(store.write("name", [b"content"]))
+    for expected_names in (["name"], []):
+        asyncio.run(store.delete(["name"]))
+        assert asyncio.run(store.list_names()) == expected_names
+
+
 def test_temporary_files_of_a_crash_are_deleted(tmp_path):
     (tmp_path / ".tmp-0123").write_bytes(b"partial")
     DirectoryBlobStore(tmp_path)

@@ -1,10 +1,20 @@
 import asyncio
+import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from livehist.errors import ProtocolError
-from livehist.storage.etcd.admission import STATE_VERSION, Admission, Announcement, MemberState, Phase, decide_admission
+from livehist.storage.etcd.admission import (
+    STATE_VERSION,
+    Admission,
+    Announcement,
+    MemberState,
+    Phase,
+    decide_admission,
+    select_own_peers,
+)
 from livehist.storage.etcd.state_file import MemberStateFile
 
 
@@ -50,6 +60,30 @@ STALE = build_announcement(Phase.STALE)
 )
 def test_admission(local, peers, expected):
     assert decide_admission(local, peers, peer_count=2) is expected
+
+
+@pytest.mark.parametrize(
+    ("local_id", "peer_ids", "expected_ids"),
+    [
+        ("own", ["own", "other"], ["own"]),
+        ("own", [None, ""], [None]),
+        ("", ["other", "other"], []),
+        (None, ["other", None], ["other", None]),
+        (None, ["own", "other"], []),
+    ],
+)
+def test_peers_of_another_cluster_are_ignored(local_id, peer_ids, expected_ids):
+    local, *peers = (Announcement(replace(STALE.state, cluster_id=item)) for item in (local_id, *peer_ids))
+    assert [peer.state.cluster_id for peer in select_own_peers(local.state, peers)] == expected_ids
+
+
+def test_state_of_version_2_has_the_cluster_id_of_its_peers(tmp_path):
+    asyncio.run(MemberStateFile(tmp_path, "a").update_state(phase=Phase.VOTER))
+    record = json.loads((tmp_path / "state.json").read_text())
+    del record["state"]["cluster_id"]
+    record["state"]["version"] = 2
+    (tmp_path / "state.json").write_text(json.dumps(record))
+    assert MemberStateFile(tmp_path, "a").state.get_cluster_id() == ""
 
 
 def test_copy_of_the_state_directory_is_detected(tmp_path):

@@ -58,8 +58,8 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 
 async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
-    metadata, services, run_renewals, can_vote = await open_metadata_store(config, resources)
-    blobs = DirectoryBlobStore(directory / "blobs")
+    metadata, services, run_renewals, can_vote, is_admitted = await open_metadata_store(config, resources)
+    blobs = DirectoryBlobStore(directory / "blobs", is_admitted)
     settings = LeaderSettings(
         name=config.name,
         address=config.address,

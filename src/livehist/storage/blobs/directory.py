@@ -10,7 +10,7 @@ import re
 import struct
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -37,10 +37,14 @@ SCRUB_PAUSE_SECONDS = 3600.0
 
 
 class DirectoryBlobStore:
-    """Implements `BlobStore`. One instance owns `directory`."""
+    """Implements `BlobStore`. One instance owns `directory`.
 
-    def __init__(self, directory: Path | str) -> None:
+    Until `is_admitted`, the leader may be that of another cluster, so `delete` has no effect. A leader repeats it.
+    """
+
+    def __init__(self, directory: Path | str, is_admitted: Callable[[], bool] = lambda: True) -> None:
         self._directory = Path(directory)
+        self._is_admitted = is_admitted
         # A stalled disk must not occupy the event loop's default executor.
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-store")
         self._bulk_executor = ThreadPoolExecutor(_THREAD_COUNT, "bulk-writes")
@@ -59,7 +63,8 @@ class DirectoryBlobStore:
 
     async def delete(self, names: Sequence[str]) -> None:
         """Delete the blobs that exist. A deleted blob may reappear after a power loss."""
-        await asyncio.wrap_future(self._executor.submit(self._delete_blobs, [self._get_path(name) for name in names]))
+        if self._is_admitted():
+            await asyncio.wrap_future(self._executor.submit(self._delete_blobs, list(map(self._get_path, names))))
 
     async def list_names(self) -> list[str]:
         return await asyncio.wrap_future(self._executor.submit(self._list_names))

@@ -4,6 +4,8 @@ Raft is safe only if no member forgets a vote or an acknowledged entry. Each mem
 twice a second, first on its disk and then in etcd, and the others copy the counter to their disks. A member whose
 counter is below a peer's copy has an old disk. A peer that lags proves nothing, so a disk that may be a restored copy
 also needs both peers.
+
+Counters and logs of two clusters say nothing about each other, so a member ignores the peers with another `cluster_id`.
 """
 
 import enum
@@ -11,7 +13,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-STATE_VERSION = 2
+STATE_VERSION = 3
 
 
 class Phase(enum.Enum):
@@ -32,6 +34,11 @@ class MemberState(Struct, frozen=True):
     initial_disk_ids: list[str] = []  # of the members that bootstrapped the cluster
     counters: dict[str, int] = {}  # by member name
     applied_index: int = 0  # of an entry that the log must have
+    cluster_id: str | None = ""  # None while it is unknown. A cluster from before version 3 keeps the default.
+
+    def get_cluster_id(self) -> str | None:
+        """An empty disk may still join any cluster."""
+        return None if self.phase is Phase.EMPTY else self.cluster_id
 
 
 class Announcement(Struct, frozen=True):
@@ -56,6 +63,13 @@ class Admission(enum.Enum):
     DEFER = enum.auto()  # a copy starts once the peers have committed an entry without it
     REJOIN = enum.auto()  # the data stays valid until the peers prove that they have a quorum
     DISCARD = enum.auto()  # the data is proven to be old
+
+
+def select_own_peers(state: MemberState, peers: Sequence[Announcement]) -> list[Announcement]:
+    """Return the `peers` that may be of the cluster of `state`. An empty disk cannot choose between two clusters."""
+    if (cluster_id := state.get_cluster_id()) is not None:
+        return [peer for peer in peers if peer.state.get_cluster_id() in (cluster_id, None)]
+    return list(peers) if len({peer.state.get_cluster_id() for peer in peers} - {None}) <= 1 else []
 
 
 def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> Admission:

@@ -15,12 +15,12 @@ import msgspec
 from aiohttp import web
 
 from livehist.errors import UnavailableError
-from livehist.storage.etcd.admission import STATE_VERSION, Announcement
+from livehist.storage.etcd.admission import Announcement
 from livehist.storage.etcd.process import EtcdPeer
 from livehist.storage.etcd.store import EtcdGateway
 from livehist.tasks import get_time
 
-_METHOD = f"livehist/announcement/v{STATE_VERSION}"
+_METHOD = "livehist/announcement/v2"
 _INTERVAL_SECONDS = 0.25
 _TIMEOUT_SECONDS = 2.0
 _MAX_AGE_SECONDS = 3.0

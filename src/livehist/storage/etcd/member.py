@@ -6,12 +6,12 @@ import functools
 import logging
 import shutil
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
-from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission
+from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission, select_own_peers
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
 from livehist.storage.etcd.consistency import MemberStore, has_intact_records, is_member_corrupt
 from livehist.storage.etcd.leadership import colocate_leaders, transfer_leadership
@@ -84,6 +84,11 @@ class EtcdMember:
         self._next_warning_time = 0.0
         self._log_position = (0, 0)
         self._is_running = False
+        self._is_admitted = False
+
+    def is_admitted(self) -> bool:
+        """Return whether this disk is known to belong to the cluster whose leader this master follows."""
+        return self._is_admitted
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
@@ -132,7 +137,7 @@ class EtcdMember:
             try:
                 await self._reconcile_phase()
                 arguments = await self._prepare_start()
-                self._is_running = True
+                self._is_running = self._is_admitted = True
                 try:
                     await self._run_process(arguments)
                 finally:
@@ -189,8 +194,10 @@ class EtcdMember:
                 await self._mark_stale(peer.state.counters for peer in peers)
             if admission in (Admission.DISCARD, Admission.REJOIN) or await self._should_replace_corrupt_data():
                 cluster = await self._join_as_learner()
-        is_new_cluster = self._state_file.state.phase is Phase.BOOTSTRAPPING
-        return self._configuration.build_arguments(cluster, is_new_cluster=is_new_cluster, is_forced=is_forced)
+        state = self._state_file.state
+        return self._configuration.build_arguments(
+            cluster, is_new_cluster=state.phase is Phase.BOOTSTRAPPING, is_forced=is_forced, cluster_id=state.cluster_id
+        )
 
     async def _confirm_force(self) -> bool:
         """Withdraw the request if a peer has its data, and so perhaps later commits. A backup may have had the file."""
@@ -228,10 +235,11 @@ class EtcdMember:
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
             start_time = get_time()
+            await self._wait_for_own_peers(get_announcements)
             is_validated = await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
-                peers = get_announcements()
+                peers = await self._wait_for_own_peers(get_announcements)
                 if not is_validated:
                     elapsed_seconds = get_time() - start_time
                     if len(peers) < len(self._peers) and elapsed_seconds < _ALL_PEERS_TIMEOUT_SECONDS:
@@ -248,8 +256,25 @@ class EtcdMember:
                     await self._validate_disk(timeout=None)
                 elif admission is not Admission.WAIT:
                     return admission, peers
-                phases = {peer.state.name: peer.state.phase.value for peer in peers}
-                self._log_problem(f"waiting for its peers: {dict.fromkeys(sorted(peer_names), 'unreachable') | phases}")
+                self._log_peers(get_announcements())
+
+    async def _wait_for_own_peers(self, get_announcements: Callable[[], list[Announcement]]) -> list[Announcement]:
+        """Two peers of another cluster may have a quorum, so etcd is asked nothing until one of its own is heard."""
+        while not (peers := select_own_peers(self._state_file.state, get_announcements())):
+            self._log_peers(get_announcements())
+            await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+        state, cluster_ids = self._state_file.state, {peer.state.get_cluster_id() for peer in peers} - {None}
+        if state.get_cluster_id() is None and cluster_ids - {state.cluster_id}:
+            await self._state_file.update_state(cluster_id=cluster_ids.pop())
+        return peers
+
+    def _log_peers(self, peers: list[Announcement]) -> None:
+        own_peers = select_own_peers(self._state_file.state, peers)
+        phases = {peer.name: "unreachable" for peer in self._peers}
+        phases |= {
+            peer.state.name: peer.state.phase.value if peer in own_peers else "another cluster" for peer in peers
+        }
+        self._log_problem(f"waiting for its peers: {phases}")
 
     async def _record_bootstrap(self, peers: list[Announcement]) -> None:
         """Adopt the initial members that a peer has recorded, since an empty peer could be a replaced disk."""
@@ -257,7 +282,9 @@ class EtcdMember:
             (peer.state.initial_disk_ids for peer in peers if peer.state.initial_disk_ids),
             [self._state_file.state.disk_id, *(peer.state.disk_id for peer in peers)],
         )
-        await self._state_file.update_state(phase=Phase.BOOTSTRAPPING, initial_disk_ids=disk_ids)
+        is_first = all(peer.state.get_cluster_id() is None for peer in peers)
+        cluster_id = min(disk_ids) if is_first else self._state_file.state.cluster_id
+        await self._state_file.update_state(phase=Phase.BOOTSTRAPPING, initial_disk_ids=disk_ids, cluster_id=cluster_id)
 
     async def _mark_stale(self, peer_counters: Iterable[Mapping[str, int]]) -> None:
         logger.warning("etcd member %s has an old or empty disk", self._member.name)

@@ -82,8 +82,10 @@ class EtcdConfiguration:
     def get_peer_url(self, peer: EtcdPeer) -> str:
         return self._format_url(peer.host, peer.peer_port)
 
-    def build_arguments(self, cluster: Sequence[EtcdPeer], *, is_new_cluster: bool, is_forced: bool) -> list[str]:
-        """etcd ignores `cluster` and `is_new_cluster` once it has a write-ahead log."""
+    def build_arguments(
+        self, cluster: Sequence[EtcdPeer], *, is_new_cluster: bool, is_forced: bool, cluster_id: str | None = None
+    ) -> list[str]:
+        """etcd ignores `cluster`, `is_new_cluster` and `cluster_id` once it has a write-ahead log."""
         member = self.member
         options: dict[str, object] = {
             "name": member.name,
@@ -94,6 +96,8 @@ class EtcdConfiguration:
             "initial-advertise-peer-urls": self.get_peer_url(member),
             "initial-cluster": ",".join(f"{peer.name}={self.get_peer_url(peer)}" for peer in cluster),
             "initial-cluster-state": "new" if is_new_cluster else "existing",
+            # Members with different tokens reject each other's messages. "etcd-cluster" is etcd's default.
+            "initial-cluster-token": cluster_id or "etcd-cluster",
             "force-new-cluster": is_forced,
             "heartbeat-interval": 50,
             "election-timeout": 500,  # over 10 round trips of 40 ms

@@ -47,7 +47,7 @@ class MemberStateFile:
     """`state` changes only after the new value is on disk. `is_copy` unless the disk is known to be the latest."""
 
     def __init__(self, directory: Path, name: str) -> None:
-        self.state = MemberState(STATE_VERSION, name, disk_id=secrets.token_hex(16))
+        self.state = MemberState(STATE_VERSION, name, disk_id=secrets.token_hex(16), cluster_id=None)
         self.is_copy = False
         self._path = directory / "state.json"
         self.data_directory = directory / "data"
@@ -90,7 +90,7 @@ class MemberStateFile:
         except msgspec.DecodeError as error:
             logger.error("%s is corrupt: %s", self._path, error)
             return
-        if record.state.version != 1:
+        if record.state.version not in (1, 2):
             check_format_version(self._path, record.state.version, STATE_VERSION)
         if record.state.name != self.state.name:
             raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
