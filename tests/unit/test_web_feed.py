@@ -7,6 +7,7 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.client.query import DescribedView
+from livehist.errors import UnavailableError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import ClusterStatus, Queries
 from livehist.model.files import DatasetInfo
@@ -14,6 +15,7 @@ from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.model.view import View
 from livehist.outputs.tree import Outputs
 from livehist.web.cluster_feed import ClusterFeed
+from livehist.web.feed import Feed
 from livehist.web.view_feed import ViewFeed
 
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {}) for name in ("dy", "top")]
@@ -131,3 +133,23 @@ def test_filtered_cluster_page_lists_a_query_that_no_poll_saw_running():
     infos.append(QueryInfo("id", "user", "trial", DATASETS, QueryOptions(), 0, 1, 0, Status.COMPLETE, 1))
     feed._poll_cluster()
     assert [len(message["ended_queries"]) for topic, message in messages if topic == "cluster"] == [0, 1]
+
+
+def test_error_of_a_poll_clears_when_another_action_has_fetched_the_last_state():
+    class InterruptedFeed(Feed):
+        is_complete = False
+
+        def _can_change(self):
+            return not self.is_complete
+
+        def _poll_cluster(self):
+            self.is_complete = True
+            raise UnavailableError("no leader")
+
+    errors = queue.Queue()
+    feed = InterruptedFeed(lambda topic, text: topic == "error" and errors.put(json.loads(text)))
+    feed.start()
+    try:
+        assert ["no leader" in errors.get(timeout=30) for _ in range(2)] == [True, False]
+    finally:
+        feed.close()

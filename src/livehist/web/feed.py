@@ -74,7 +74,9 @@ class Feed(ABC):
 
     def _poll_until_closed(self) -> None:
         while not self._closed.is_set():
-            if not (self._can_change() and self._run_action("update", self._poll_cluster)):
+            if not (can_change := self._can_change()):
+                self._set_error("update", "")  # Another action may have fetched the last state after a poll failed.
+            if not (can_change and self._run_action("update", self._poll_cluster)):
                 self._closed.wait(POLL_INTERVAL_SECONDS)
             self._polled_at = time.monotonic()
 
