@@ -16,3 +16,11 @@
 | RDataFrame crashes on an empty RNTuple skim ([entry](skim-schemas.md)) | ROOT's fault. 6.40 still crashes, also on an empty RNTuple of its own. |
 | Outputs need a mergeable type, at most 4 GiB, and an associative addition | Limits of any parallel merge. The first two fail the query with their cause; associativity cannot be verified in general. |
 | `--metadata version=1.10` gives 1.1 | No bug: `cross_section=1.10` must be a number. JSON quotes make it text. |
+| Categories inside a class with its own addition are not in sequential order | No bug: it happens only if groups interleave, where the manual gives a group's first span all its categories. Contents by label are right, and `run_local` has the same order. |
+| uproot's `to_hist()` raises after `hadd` has added a label | uproot's fault: it does so for ROOT's own histograms too, as `hadd` leaves bins without labels. `values()` is right, and the manual says so. |
+| The [comprehension fix](bug-jit_comprehension_raises_unbound_local_on_python_312.md) was never run on Python 3.12 | Confirmed on 3.12.15, with its script and the semantic tests of `jit`. |
+| Pointer members of unsplit objects, and record names from `ak.to_parquet`, are omitted | No wrong value: an analysis that uses the missing field or behavior raises. `ak.with_name` restores a name. |
+| An empty `WeightedMean` bin has a NaN sum of squares after a JSON export is read | hist's reader computes 0/0; the exported numbers are right. |
+| Bounds checks omit installed packages and `boundscheck=False` (W12) | [Fixed](bug-unchecked_numba_helper_wrong_values.md) under `livehist.jit`, also for [arguments](bug-jit_helper_argument_reads_out_of_bounds.md). Elsewhere they behave as in plain numba. |
+| Lists behave as arrays in `livehist.jit` | [Fixed](bug-jit_list_arguments_added_elementwise.md). |
+| Equality is with `run_local`, for the same chunks, libraries and processor (X18, X19) | Limits of floating-point arithmetic: a chunk's own sum is rounded, and libraries round differently. Merging adds no error. |

@@ -2,6 +2,8 @@
 
 import datetime
 import decimal
+import subprocess
+import sys
 
 import numpy as np
 import pyarrow as pa
@@ -111,3 +113,14 @@ def test_partition_column_has_one_type_in_a_dataset(tmp_path, other_era, expecte
     view = livehist.run_local(lambda events: [(str(events.era.type.content), events.era[0])], files, entries=entries)
     assert view.outputs[0] == expected
     assert [item_type for item_type, _ in view.outputs] == [expected[0]] * (1 if entries else 2)
+
+
+def test_footer_that_would_abort_pyarrow_is_refused(tmp_path):
+    pq.write_table(pa.table({"x": [1.5, None]}), path := tmp_path / "a.parquet", store_schema=False)
+    optional_field, required_field = (bytes([0x25, repetition, 0x18, 1]) + b"x" for repetition in (2, 0))
+    assert path.read_bytes().count(optional_field) == 1
+    path.write_bytes(path.read_bytes().replace(optional_field, required_field))
+    script = "import livehist, sys; livehist.run_local(len, sys.argv[1])"
+    process = subprocess.run([sys.executable, "-c", script, path], capture_output=True, text=True, timeout=100)
+    assert process.returncode == 1
+    assert "a.parquet is corrupt" in process.stderr

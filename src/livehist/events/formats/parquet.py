@@ -3,6 +3,8 @@
 import bisect
 import functools
 import itertools
+import mmap
+import re
 
 import awkward as ak
 import numpy as np
@@ -17,6 +19,7 @@ from livehist.events.index.file_index import IndexBuilder
 from livehist.events.index.schema import Branch, Stream
 
 _WIDEST_INTEGER_DECIMAL = pyarrow.decimal256(76)
+_FATAL_METADATA_ERROR = re.compile("histogram size mismatch|Unencoded byte array|Cannot decrypt ColumnMetadata")
 _MAGIC_SIZE = 4
 _TAIL_SIZE = 8  # The size of the footer, and the magic number.
 
@@ -112,14 +115,28 @@ def _locate_column_chunk(chunk: pyarrow.parquet.ColumnChunkMetaData) -> ByteRang
     return min(offset, chunk.dictionary_page_offset or offset), chunk.total_compressed_size
 
 
+def _check_column_metadata(metadata: pyarrow.parquet.FileMetaData, file_size: int) -> None:
+    """Raise the errors with which pyarrow's `RowGroupMetaData.column` would abort the process.
+
+    Planning a read makes the same checks, but raises. The read itself is of zeros, so it fails at its first page.
+    """
+    zeros = pyarrow.BufferReader(mmap.mmap(-1, file_size, mmap.MAP_PRIVATE, mmap.PROT_READ))
+    try:
+        next(
+            pyarrow.parquet.ParquetFile(zeros, metadata=metadata, pre_buffer=True).iter_batches(1, use_threads=False),
+            None,
+        )
+    except (OSError, pyarrow.ArrowException) as error:
+        if _FATAL_METADATA_ERROR.search(str(error)):
+            raise
+
+
 class ParquetTable:
     def __init__(self, file: SourceFile) -> None:
         footer_range = _locate_footer(file)
         self._metadata_ranges = [(0, _MAGIC_SIZE), footer_range, (file.size - _TAIL_SIZE, _TAIL_SIZE)]
         metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(file.read_ranges([footer_range])[0]))
-        groups = map(metadata.row_group, range(metadata.num_row_groups))
-        if path := next((group.column(0).file_path for group in groups if group.num_columns), None):
-            raise ReadError(f"{file.name} is a summary of other files, such as {path}; name only the files with rows")
+        self._source = file
         self._file = pyarrow.parquet.ParquetFile(
             file, metadata=metadata, pre_buffer=False, page_checksum_verification=True
         )
@@ -140,6 +157,12 @@ class ParquetTable:
         return streams_by_name
 
     def fill_index(self, builder: IndexBuilder) -> None:
+        _check_column_metadata(metadata := self._file.metadata, self._source.size)
+        groups = map(metadata.row_group, range(metadata.num_row_groups))
+        if path := next((group.column(0).file_path for group in groups if group.num_columns), None):
+            raise ReadError(
+                f"{self._source.name} is a summary of other files, such as {path}; name only the files with rows"
+            )
         rows = ((*byte_range, stop) for stop, byte_range in enumerate(self._metadata_ranges, start=1))
         builder.metadata_stream = Stream(builder.add_stream(rows), "uint8")
         streams_by_name = self._add_streams(builder)
