@@ -6,8 +6,10 @@
   also held the GIL, for 1.3 s at 400,000 lists, so the site was taken for lost.
 - **Fix:** A delivery above 1 MiB is answered through trailers, which keep the call alive until the receipt exists.
   Daemons defer full collections while their heap has over 3 million blocks.
-- **Limit:** The trailers come from the receiver's event loop, so a call that holds the GIL for 5 s still times out a
-  delivery. On an overloaded machine, one run had 8 such timeouts; its query completed, and others took at most 1.2 s.
+- **Second fix:** On an overloaded machine, one run still had 8 timeouts. The trailers come from the receiver's event loop,
+  and single calls on this 75 MB partial hold the GIL for 1 to 2 s of CPU time, in threads of low priority. The timeout now
+  grows by 1 s per 2 MB. TCP's keep-alive still detects a lost peer, and a sender gives up on a former parent as before.
 - **Cost:** Old cyclic garbage can stay for 10 minutes. A heap that is still large then gets its pause.
 - **Test:** `test_delivery_is_answered_with_trailers_while_it_is_decoded`,
+  `test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there`,
   `test_full_garbage_collection_is_deferred_while_the_heap_is_large`

@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from livehist.master.derived import manager
 from livehist.master.queries.table import QueryTable
 from livehist.worker.derived.replication import Replicator
 from tests.simulation.faults import FaultInjector
@@ -50,6 +51,13 @@ def add_disk_faults(monkeypatch):
             )
 
     monkeypatch.setattr(FaultInjector, "start_faults", start_with_disk_faults)
+
+
+def test_audits_and_publications_are_correct_when_they_run_in_a_thread(monkeypatch):
+    add_disk_faults(monkeypatch)
+    monkeypatch.setattr(manager, "MAX_INLINE_FILE_COUNT", -1)
+    outcomes = list(map(run_seed, DERIVED_SEEDS[:10]))
+    assert [(outcome.seed, outcome.error) for outcome in outcomes if outcome.error] == []
 
 
 def test_old_empty_and_full_disks_are_repaired_or_their_parts_recomputed(monkeypatch):

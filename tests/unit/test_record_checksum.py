@@ -78,3 +78,13 @@ def test_corrupt_commit_counter_is_rewritten(crashed_path):
     execute_script(crashed_path, "UPDATE commits SET count = 5")
     with pytest.raises(ProtocolError, match="5 of the 6 commits"):
         SqliteStore(crashed_path)
+
+
+@run_with_virtual_clock
+async def test_records_that_are_edited_during_a_term_are_loaded_by_the_next():
+    fenced = await begin_term(metadata := MemoryMetadataStore({}))
+    await fenced.commit({"a": b"1", "b": b"2"})
+    metadata.apply_transaction({}, {"a": None, "election/checksum": None})
+    with pytest.raises(NotLeaderError, match="election/checksum was deleted"):
+        await fenced.commit({"c": b"3"})
+    assert await (await begin_term(metadata)).get_prefix("b") == {"b": b"2"}

@@ -14,6 +14,7 @@ from livehist.model.message import Done
 from livehist.model.node_messages import Receipt
 from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
+from livehist.worker.output_server import DELIVERY_ATTEMPT_COUNT, OutputServer
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 SLOW_SECONDS = 10 * CALL_TIMEOUT_SECONDS
@@ -29,6 +30,22 @@ async def test_delivery_is_answered_with_trailers_while_it_is_decoded():
     reply = await answer_delivery(TaskSet(), MAX_QUICK_DELIVERY_BYTES + 1, decode_slowly())
     assert get_time() == started_at
     assert await reply.message == Receipt("leader", is_accepted=True)
+
+
+@pytest.mark.parametrize(("parent_address", "attempt_count"), [("site", 1), ("other site", DELIVERY_ATTEMPT_COUNT)])
+@run_with_virtual_clock
+async def test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there(parent_address, attempt_count):
+    async def call_stalled_site(address, message, content, timeout):
+        timeouts.append(timeout)
+        await asyncio.sleep(min(timeout, stall_seconds))
+        if timeout < stall_seconds:
+            raise UnavailableError("no byte moved")
+
+    timeouts, stall_seconds, started_at = [], 4 * CALL_TIMEOUT_SECONDS, get_time()
+    machine, network = SimpleNamespace(parent_address=parent_address), SimpleNamespace(call=call_stalled_site)
+    await OutputServer(machine, "worker", network, TaskSet(), None)._send_partial("job", "site", [bytes(10**6)] * 70)
+    assert len(timeouts) == attempt_count
+    assert (get_time() - started_at >= stall_seconds) == (parent_address == "site")
 
 
 @pytest.mark.parametrize(("block_count", "expected_seconds"), [(0, 1), (10**8, MAX_DEFERRAL_SECONDS)])

@@ -13,7 +13,7 @@ from livehist.control.job_errors import build_job_failure
 from livehist.control.uplink import Uplink
 from livehist.environment.profile import check_profile
 from livehist.errors import UnavailableError, VersionMismatchError
-from livehist.model.codec import decode, encode
+from livehist.model.codec import Buffer, count_bytes, decode, encode
 from livehist.model.control_messages import Directive
 from livehist.model.message import Done, Message
 from livehist.model.node_messages import ArtifactsPending, GetArtifacts
@@ -24,6 +24,7 @@ from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
 MAX_QUICK_DELIVERY_BYTES = 1 << 20
+MIN_DECODED_BYTES_PER_SECOND = 2e6  # In one call that holds the GIL, for a partial of small Python objects.
 
 
 class MergingMachine(Protocol):
@@ -46,6 +47,11 @@ async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None
     with isolate_merge_errors(machine, merge), metrics.MERGE_SECONDS.time():
         return await run_in_thread_if_large(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
     return None
+
+
+def compute_delivery_timeout(content: list[Buffer]) -> float:
+    """A receiver sends no keep-alive while its GIL is held. A sender does not wait this long for a former parent."""
+    return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DECODED_BYTES_PER_SECOND
 
 
 async def answer_delivery(tasks: TaskSet, byte_count: int, receipt: Coroutine[Any, Any, Message]) -> Reply:

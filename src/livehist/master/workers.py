@@ -83,6 +83,7 @@ class WorkerTable:
 
     async def drain_node(self, name: str) -> bool | None:
         """Drain a sub-master or a worker, which may be lost. Return whether it can be stopped, or None if unknown."""
+        self._publish_draining_nodes()  # Another node may have just restarted.
         if site := self._find_site(name):
             self._reattach_deadlines.pop(name, None)
             response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
@@ -100,7 +101,7 @@ class WorkerTable:
             return None
         if record != self._records.get(name):
             await self._commit_records({name: record})
-        return self._derived.is_drained(name)
+        return await self._derived.is_drained(name)
 
     async def _drain_submaster(self, name: str, incarnation: str) -> bool:
         """A drain that fails is withdrawn, since no restart follows it."""
@@ -109,7 +110,7 @@ class WorkerTable:
             self._draining_submasters[name] = incarnation
             self._publish_draining_nodes()
         try:
-            return self._derived.is_drained(name)
+            return await self._derived.is_drained(name)
         except InvalidRequestError:
             await self._end_drain(name)
             raise
@@ -164,6 +165,7 @@ class WorkerTable:
         self._publish_draining_nodes()
 
     def _publish_draining_nodes(self) -> None:
-        workers = (name for name, record in self._records.items() if record.is_draining)
+        workers = {name for name, record in self._records.items() if record.is_draining}
+        workers.difference_update(name for name, _ in self._iter_changed_records())
         submasters = self._draining_submasters.keys() - self._iter_restarted_submasters()
         self._derived.set_draining_nodes([*workers, *submasters])

@@ -13,6 +13,7 @@ from livehist.control.relay import (
     ArtifactCache,
     accept_profile,
     answer_delivery,
+    compute_delivery_timeout,
     isolate_merge_errors,
     perform_merge,
 )
@@ -237,7 +238,9 @@ class SubmasterServer:
         try:
             async with asyncio.timeout(None) as deadline:
                 self._deliveries[deadline] = address
-                response = await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
+                response = await self._network.call(
+                    address, message, content, timeout=compute_delivery_timeout(content)
+                )
             return response.get_message(Receipt)
         except InvalidRequestError as error:  # The payload is oversized.
             self._machine.packetizer.fail_job(batch.job_id, error)

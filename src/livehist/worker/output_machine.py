@@ -129,6 +129,10 @@ class OutputMachine:
         self._uplink = uplink
         self._jobs: dict[str, _JobOutputs] = {}
 
+    @property
+    def parent_address(self) -> str:
+        return self._uplink.parent_address
+
     def add_partial(self, job_id: str, partial: Partial) -> bool:
         """Keep the outputs of a packet until their claim is decided. Return False if they were dropped."""
         job = self._get_job(job_id)

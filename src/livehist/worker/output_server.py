@@ -7,19 +7,20 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livehist.control.commands import Merge
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, isolate_merge_errors, perform_merge
-from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, compute_delivery_timeout, isolate_merge_errors, perform_merge
+from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
 from livehist.outputs.partial import Partial
 from livehist.outputs.shards import split_partial
 from livehist.system.spool import store_buffers
-from livehist.tasks import TaskSet, run_all, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time, run_all, run_in_thread_if_large, run_with_background
 from livehist.transport.interface import Network, Reply, Response
 from livehist.worker.output_machine import Deliver, FrozenPartial, OutputCommand, OutputMachine, Split
 
 DELIVERY_ATTEMPT_COUNT = 2
+PARENT_CHECK_SECONDS = 1.0
 # A sum of this size that is about as large as its addends together, as with event columns, ends a job's rounds.
 MAX_CONCATENATED_BYTES = 4_000_000
 MIN_CONCATENATED_FRACTION = 0.95
@@ -164,9 +165,19 @@ class OutputServer:
         message = DeliverPartial(job_id, self._name)
         for _ in range(DELIVERY_ATTEMPT_COUNT):
             try:
-                await self._network.call(address, message, content, timeout=CALL_TIMEOUT_SECONDS)
+                call = self._network.call(address, message, content, timeout=compute_delivery_timeout(content))
+                await run_with_background(call, self._check_parent(address))
                 return
             except InvalidRequestError:  # The payload is oversized.
                 raise
             except LivehistError as error:
                 logger.info("delivery for job %s to %s failed: %s", job_id, address, error)
+
+    async def _check_parent(self, address: str) -> None:
+        """Raise `UnavailableError` once `address` has not been the worker's sub-master for a call's timeout."""
+        deadline = get_time() + CALL_TIMEOUT_SECONDS
+        while get_time() < deadline:
+            await asyncio.sleep(PARENT_CHECK_SECONDS)
+            if self._machine.parent_address == address:
+                deadline = get_time() + CALL_TIMEOUT_SECONDS
+        raise UnavailableError(f"worker {self._name} has attached to another sub-master")

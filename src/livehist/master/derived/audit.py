@@ -37,6 +37,12 @@ class Inventory(NamedTuple):
     has_record: bool = False
     error: str = ""
 
+    @property
+    def record_count(self) -> int:
+        """The number of its records and listed names."""
+        listings = filter(None, self.names_by_root.values())
+        return len(self.manifest_files) + len(self.saved_files) + sum(map(len, listings))
+
 
 class Copy(NamedTuple):
     file: FileRecord

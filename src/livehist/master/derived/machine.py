@@ -58,6 +58,7 @@ class RepairFiles(NamedTuple):
     copies: list[Copy]
     unverified_files: dict[str, list[FileRecord]]
     is_urgent: bool
+    record_count: int  # Of the inventory.
 
 
 class UpdateManifests(NamedTuple):
@@ -245,7 +246,11 @@ class DerivedMachine:
         if publication := self._publications.get(query_id):  # No repair lies between the listings and its decision.
             publication.receive_audit(audit, audit.find_moved_files(), self.placement.get_change_time, now)
         user, is_urgent = files.references.user, publication is not None
-        self._commands.append(RepairFiles(query_id, user, surplus, audit.copies, audit.unverified_files, is_urgent))
+        self._commands.append(
+            RepairFiles(
+                query_id, user, surplus, audit.copies, audit.unverified_files, is_urgent, inventory.record_count
+            )
+        )
 
     def finish_repair(self, query_id: str, outcome: RepairOutcome, now: float) -> None:
         files = self._files_by_query[query_id]

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import math
@@ -11,6 +12,7 @@ from collections.abc import Iterable, Iterator
 from livehist.errors import InvalidRequestError, LivehistError, ReadError
 from livehist.master.derived.audit import Copy, Inventory, References
 from livehist.master.derived.machine import (
+    Command,
     DerivedMachine,
     EndPublication,
     RepairFiles,
@@ -23,6 +25,7 @@ from livehist.master.derived.placement import MIN_COPY_COUNT, hash_text
 from livehist.master.derived.publication import Publication
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
+from livehist.master.derived.step_queue import StepQueue
 from livehist.master.derived.stores import SiteStores
 from livehist.master.history import History
 from livehist.model.chunks import Chunk
@@ -44,6 +47,7 @@ TICK_SECONDS = 0.5
 COPIES_PER_PAIR = 8  # Concurrent ones between two nodes. Each takes several round trips.
 MAX_REPAIR_SECONDS = 10.0  # No copy starts later, since nodes may have returned or left.
 MAX_DRAIN_POLL_SECONDS = 2.0  # A later request belongs to a new drain.
+MAX_INLINE_FILE_COUNT = 2000  # An audit takes about 50 microseconds per file.
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +63,8 @@ def _log_failure(action: str, errors: list[str] | None = None) -> Iterator[None]
 
 
 class DerivedManager:
+    """The machine changes only in `_steps`. A step in a thread does not change its `placement`."""
+
     def __init__(
         self, store: FencedStore, history: History, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet
     ) -> None:
@@ -67,33 +73,43 @@ class DerivedManager:
         self._references = references
         self._stores = stores
         self._tasks = tasks
-        self._end_events: dict[str, asyncio.Event] = {}  # Of the open publications, by query ID.
+        self._steps = StepQueue(tasks)
+        self._end_events: dict[Publication, asyncio.Event] = {}  # Of the open publications.
         self._polled_at_by_root: dict[str, float] = {}  # By a drain.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
-        self._update_machine()
+        self._steps.add_step(self._update_machine)
         self._execute_commands()
 
     def set_draining_nodes(self, names: Iterable[str]) -> None:
         """Move the derived files of exactly these nodes to others. This lasts until the end of the term."""
-        self._machine.set_draining_roots(frozenset(DERIVED_ROOT_PREFIX + name for name in names), get_time())
+        roots = frozenset(DERIVED_ROOT_PREFIX + name for name in names)
+        self._steps.add_step(functools.partial(self._machine.set_draining_roots, roots))
 
-    def is_drained(self, name: str) -> bool:
+    async def is_drained(self, name: str) -> bool:
         """Return whether no data set and no resumable query needs a file of `name`. Raise if they cannot move."""
-        self._update_machine()
-        root, machine, now = DERIVED_ROOT_PREFIX + name, self._machine, get_time()
+        state: asyncio.Future[bool | str] = asyncio.get_running_loop().create_future()
+        self._steps.add_step(lambda now: state.set_result(self._poll_drain(name, now)))
+        if isinstance(result := await asyncio.shield(state), str):
+            raise InvalidRequestError(result)
+        return result
+
+    def _poll_drain(self, name: str, now: float) -> bool | str:
+        """Return whether `name` is drained, or an error message."""
+        self._update_machine(now)
+        root, machine = DERIVED_ROOT_PREFIX + name, self._machine
         if now > self._polled_at_by_root.pop(root, -math.inf) + MAX_DRAIN_POLL_SECONDS:
             machine.restart_drain(root, now)
         if not machine.is_needed(root):
             return True
         if machine.holds_files(root) and machine.placement.diversity.copy_count < MIN_COPY_COUNT:
-            raise InvalidRequestError(
+            return (
                 f"fewer than {MIN_COPY_COUNT} other nodes can take the derived files of {name}; "
                 "restart it with its disk"
             )
         if error := machine.find_drain_error(root):
-            raise InvalidRequestError(f"{name} is not drained, since {error}; remove the cause, and drain it again")
+            return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
         return False
 
@@ -102,12 +118,13 @@ class DerivedManager:
 
     def suspect_files(self, names: Iterable[str]) -> None:
         """Have the copies of `names` verified, and the corrupt ones replaced."""
-        self._machine.suspect_files(names)
+        name_list = list(names)
+        self._steps.add_step(lambda _: self._machine.suspect_files(name_list))
 
     def locate_remote_stores(self, writer_root: str) -> dict[str, list[str]]:
         placement = self._machine.placement
         if writer_root not in placement.nodes:
-            self._machine.set_nodes(self._stores.list_nodes(), get_time())
+            self._steps.add_step(lambda now: self._machine.set_nodes(self._stores.list_nodes(), now))
         return {root: [placement.nodes[root].address] for root in placement.list_remote_candidates(writer_root)}
 
     def locate_files(self, query_id: str, files: Iterable[FileRecord]) -> list[FileRecord]:
@@ -130,50 +147,60 @@ class DerivedManager:
     @contextlib.contextmanager
     def run_publication(self, publication: Publication) -> Iterator[asyncio.Event]:
         """Advance `publication` inside the context. The event is set once it has ended."""
-        query_id = publication.job.query_id
-        event = self._end_events[query_id] = asyncio.Event()
-        self._machine.add_publication(publication)
+        event = self._end_events[publication] = asyncio.Event()
+        self._steps.add_step(lambda _: self._machine.add_publication(publication))
         try:
             self.tick()
             yield event
         finally:
-            del self._end_events[query_id]
-            self._machine.remove_publication(query_id)
+            del self._end_events[publication]
+            self._steps.add_step(lambda _: self._machine.remove_publication(publication.job.query_id))
             for attempt, task in self._attempts.items():
                 if attempt.publication is publication:
                     task.cancel()
 
-    def _update_machine(self) -> None:
-        self._machine.set_nodes(self._stores.list_nodes(), get_time())
-        self._machine.set_references(self._references.find_references(self._machine.list_query_ids()), get_time())
+    def _update_machine(self, now: float) -> None:
+        self._machine.set_nodes(self._stores.list_nodes(), now)
+        self._machine.set_references(self._references.find_references(self._machine.list_query_ids()), now)
 
     def _execute_commands(self) -> None:
-        for command in self._machine.take_commands(get_time()):
+        commands: list[Command] = []
+        is_large = any(publication.part_count > MAX_INLINE_FILE_COUNT for publication in self._end_events)
+        self._steps.add_step(lambda now: commands.extend(self._machine.take_commands(now)), is_large)
+        self._steps.add_step(lambda _: self._start_commands(commands))
+
+    def _start_commands(self, commands: list[Command]) -> None:
+        for command in commands:
             match command:
-                case EndPublication(query_id):
-                    self._end_events[query_id].set()
+                case EndPublication():
+                    for publication, event in self._end_events.items():
+                        if publication.has_ended:
+                            event.set()
                 case StartAttempt():
                     self._start_attempt(command)
                 case _:
                     self._tasks.spawn(self._execute_command(command))
 
     async def _execute_command(self, command: RequestDigests | TakeInventory | RepairFiles | UpdateManifests) -> None:
+        machine, add_step = self._machine, self._steps.add_step
         match command:
             case RequestDigests(root, is_draining):
                 digests = await self._fetch_digests(root, is_draining)
-                self._machine.receive_digests(root, digests, get_time())
+                add_step(functools.partial(machine.receive_digests, root, digests))
             case TakeInventory(query_id):
                 inventory = await self._take_inventory(command)
-                self._update_machine()
-                self._machine.receive_inventory(query_id, inventory, get_time())
+                is_large = isinstance(inventory, Inventory) and inventory.record_count > MAX_INLINE_FILE_COUNT
+                add_step(self._update_machine)
+                add_step(functools.partial(machine.receive_inventory, query_id, inventory), is_large)
             case RepairFiles(query_id):
                 outcome = await self._repair_files(command)
-                self._machine.finish_repair(query_id, outcome, get_time())
+                is_large = command.record_count > MAX_INLINE_FILE_COUNT
+                add_step(functools.partial(machine.finish_repair, query_id, outcome), is_large)
             case UpdateManifests(query_id, blobs, replicas_by_name, restarts_jobs):
                 for blob in sorted(blobs):
                     with _log_failure(f"update manifest {blob}"):
                         await self._references.update_manifest(blob, replicas_by_name, restarts_jobs)
-                self._machine.finish_update(query_id, get_time())
+                add_step(functools.partial(machine.finish_update, query_id))
         self._execute_commands()
 
     async def _fetch_digests(self, root: str, is_draining: bool) -> dict[str, int] | None:
@@ -185,10 +212,11 @@ class DerivedManager:
         (query_id, references, _), errors = command, list[str]()
         with _log_failure(f"load the derived files of query {query_id}", errors):
             saved_files = await self._references.load_saved_files(query_id, references)
-            manifest_files = []
+            records: dict[tuple[str, tuple[str, ...]], FileRecord] = {}  # Each reader of a friend has a manifest.
             for blob in sorted(references.manifest_blobs):
                 with _log_failure(f"load a manifest with derived files of query {query_id}", errors):
-                    manifest_files += await self._references.load_manifest_files(query_id, blob)
+                    records |= await self._references.load_manifest_files(query_id, blob)
+            manifest_files = list(records.values())
             roots = sorted(command.roots.union(*(file.replicas for file in saved_files + manifest_files)))
             listings = await run_all(self._list_files(root, query_id) for root in roots)
             await self._store.confirm_leadership()
@@ -249,7 +277,8 @@ class DerivedManager:
 
         def finish_attempt(task: asyncio.Task[PartsByTarget | str]) -> None:
             del self._attempts[attempt]
-            self._machine.finish_attempt(attempt, "it was cancelled" if task.cancelled() else task.result(), get_time())
+            result = "it was cancelled" if task.cancelled() else task.result()
+            self._steps.add_step(functools.partial(self._machine.finish_attempt, attempt, result))
             self._execute_commands()
 
         self._attempts[attempt] = self._tasks.spawn(call_worker())

@@ -77,6 +77,7 @@ class Publication:
         empty_chunks: Sequence[Chunk] = (),
     ) -> None:
         self.job = job
+        self.part_count = sum(map(len, parts.values()))
         self.unaudited_files: list[FileRecord] | None = None  # Set while no task is left.
         self.files_by_name: dict[str, list[FileRecord]] | None = None
         self.failed_chunks_by_reason: dict[str, BitMap] = {}

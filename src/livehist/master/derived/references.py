@@ -62,9 +62,15 @@ class ReferenceIndex:
                 query.unload()
         return list_part_files(total.derived)
 
-    async def load_manifest_files(self, query_id: str, blob: str) -> list[FileRecord]:
-        files = list_with_friends((await self._catalog.get_manifest(blob)).files)
-        return [file for file in files if parse_query_id(file.name) == query_id]
+    async def load_manifest_files(self, query_id: str, blob: str) -> dict[tuple[str, tuple[str, ...]], FileRecord]:
+        """Return the records of the query's files, by name and replicas."""
+        manifest = await self._catalog.get_manifest(blob)
+
+        def index_files() -> dict[tuple[str, tuple[str, ...]], FileRecord]:
+            files = list_with_friends(manifest.files)
+            return {(file.name, file.replicas): file for file in files if parse_query_id(file.name) == query_id}
+
+        return await run_gil_bound(index_files)
 
     async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName, restarts_jobs: bool) -> None:
         """A running query gets it only with `restarts_jobs`, since its plan names the replicas."""

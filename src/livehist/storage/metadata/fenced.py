@@ -159,13 +159,17 @@ class FencedStore:
         records = await self._load_records()
         writes = {key: value for commit in group for key, value in commit.writes.items()}
         writes[CHECKSUM_KEY] = records.encode_checksum(writes)
-        conditions = {FENCE_KEY: encode_fence(self.term, self._transaction_count)}
+        # An operator who edits records deletes the checksum. Only a new term can read the edits.
+        conditions = {
+            FENCE_KEY: encode_fence(self.term, self._transaction_count),
+            CHECKSUM_KEY: records.entries.get(CHECKSUM_KEY),
+        }
         self._transaction_count += 1
         writes[FENCE_KEY] = encode_fence(self.term, self._transaction_count)
         is_applied = await self._retry_operation(lambda: self._metadata.transact(conditions, writes))
         # A retry is also rejected if an earlier attempt, whose response was lost, took effect.
         if not is_applied and await self._read_fence() != writes[FENCE_KEY]:
-            raise NotLeaderError("another term has begun")
+            raise NotLeaderError(f"another term has begun, or the key {CHECKSUM_KEY} was deleted")
         records.apply_writes(writes)
 
     async def _read_fence(self) -> bytes | None:
