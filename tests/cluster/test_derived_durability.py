@@ -196,6 +196,27 @@ def test_download_follows_files_that_have_moved_since_its_listing(data_directory
         assert read_rows(paths).id.tolist() == IDS
 
 
+def test_download_of_a_query_that_completes_meanwhile_gives_its_data_set(data_directory, tmp_path, monkeypatch):
+    def complete_and_download(connection, dataset, files, *arguments, **keywords):
+        monkeypatch.undo()
+        (data_directory / "away").rename(data_directory / "1.root")
+        query.resume()
+        query.result(120)
+        wait_until(lambda: not any(get_path(cluster, root, file).exists() for file in files for root in file.replicas))
+        return download_files(connection, dataset, files, *arguments, **keywords)
+
+    with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
+        (client := cluster.connect()).register_dataset("main", "*.root")
+        (data_directory / "1.root").rename(data_directory / "away")
+        with pytest.raises(livehist.IncompleteResultError):
+            (query := submit_skim(client, "skim", unavailable_timeout=1)).result(120)
+        (output_directory := tmp_path / "download").mkdir()
+        (output_directory / ".livehist-0.download").touch()
+        monkeypatch.setattr("livehist.client.query.download_files", complete_and_download)
+        assert read_rows(query.download_files("skim", output_directory)).id.tolist() == IDS
+        assert not list(output_directory.glob(".*.download"))
+
+
 def test_drain_of_a_submaster_is_withdrawn_if_it_fails_and_else_outlasts_its_leader(data_directory):
     with livehist.LocalCluster({"site": data_directory}, workers_per_site=1) as cluster:
         client, submaster = cluster.connect(), cluster.get_node("submaster-site")

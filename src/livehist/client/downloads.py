@@ -137,4 +137,6 @@ def download_files(
     for path, temporary_path in temporary_paths.items():
         path.parent.mkdir(parents=True, exist_ok=True)
         temporary_path.replace(path)
+    for path in directory.glob(".livehist-*.download"):  # Of files that have since been combined or replaced.
+        path.unlink()
     return list(file_by_path)

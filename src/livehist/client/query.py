@@ -18,6 +18,7 @@ from livehist.errors import (
     LivehistError,
     QueryCancelledError,
     QueryFailedError,
+    ReadError,
 )
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
@@ -181,10 +182,20 @@ class Query:
         return list_missing_ranges(self._load_plan(self.get_info()).result(), message.chunks_by_reason)
 
     def download_files(self, dataset: str, output_directory: str | os.PathLike[str]) -> list[Path]:
-        """Like `Client.download_dataset`, for the files that a query that is not complete has saved for `dataset`."""
+        """Like `Client.download_dataset`, for the files that a query that is not complete has saved for `dataset`.
+
+        If the query completes during the download, the result may be its whole data set.
+        """
         listing = self._connection.call(ListQueryFiles(self.id, check_string("dataset", dataset))).payload
         files = decode(listing, list[FileRecord])
-        return download_files(self._connection, dataset, files, output_directory, is_published=False)
+        try:
+            return download_files(self._connection, dataset, files, output_directory, is_published=False)
+        except ReadError:  # A publication combines small files, and then deletes them.
+            is_complete = self.get_info().status is Status.COMPLETE
+            origin = self.client.get_dataset(dataset).origin if is_complete else None
+            if origin is None or origin.query_id != self.id:
+                raise
+        return self.client.download_dataset(dataset, output_directory)
 
     def stop(self) -> QueryInfo:
         """End the query, and keep what is saved as its result."""
