@@ -3,7 +3,8 @@
 - **Found by:** an independent model that tested the operator's tools.
 - **Symptom:** A user stored several times the quota.
 - **Cause:** A code blob counted only for the query that had stored it.
-- **Fix:** Each distinct code blob of a user's unarchived queries counts once.
-- **Cost:** A blob that both an archived and an unarchived query use may count twice. One that only archived queries use
-  does not count after the deletion of the query that stored it.
+- **Fix:** Each distinct code blob of a user's queries counts once. An archive volume (version 4) names the blobs that its
+  queries have borrowed; earlier volumes are rewritten. A byte count per volume was rejected: one model would count
+  hundreds of times.
+- **Cost:** A blob counts twice if the query that stored it is archived, and one outside that volume uses it.
 - **Test:** `tests/cluster/test_code_quota.py`.

@@ -1,11 +1,11 @@
 """Shipped files count towards the quota for as long as any query keeps them."""
 
-import time
+from datetime import timedelta
 
 import numpy as np
-import pytest
 
 import livehist
+from livehist.master.queries.records import ARCHIVE_PREFIX
 from tests.cluster.test_derived_data import wait_until, write_tree
 from tests.cluster.test_query_archive import DATASETS
 
@@ -27,7 +27,11 @@ def test_shipped_file_counts_once_until_its_last_query_is_deleted(tmp_path, monk
         assert file_counts == [1, 1, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="an archive volume counts only its queries' own code")
+def has_volume_record(cluster):
+    path = cluster.get_node("master-0").state_directory / "metadata.sqlite-wal"
+    return ARCHIVE_PREFIX.encode() in path.read_bytes()
+
+
 def test_shipped_file_counts_while_only_archived_queries_use_it(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_tree(tmp_path / "0.root", {"id": np.arange(10)})
@@ -40,8 +44,9 @@ def test_shipped_file_counts_while_only_archived_queries_use_it(tmp_path, monkey
             client.submit(len, DATASETS, files=files).result(120)
         first.delete()
         cluster.restart_node("master-0")  # A new leader archives the first three at once.
-        wait_until(lambda: len(list(cluster.get_node("master-0").state_directory.glob("blobs/archive.*"))) == 2)
-        deadline = time.monotonic() + 30
-        while time.monotonic() < deadline:  # The commit of the volume follows its blobs.
-            assert client.get_cluster_usage()[0].stored_byte_count >= FILE_BYTES
-            time.sleep(0.1)
+        wait_until(lambda: has_volume_record(cluster))
+        for _ in range(2):  # The second leader reads the volume's record.
+            assert client.get_cluster_usage()[0].stored_byte_count // FILE_BYTES == 1
+            cluster.restart_node("master-0")
+        client.delete_queries(older_than=timedelta(0))
+        assert client.get_cluster_usage()[0].stored_byte_count < FILE_BYTES

@@ -3,23 +3,27 @@
 import asyncio
 import heapq
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 import zstandard
+from msgspec.structs import replace
 
 from livehist.catalog.catalog import ADMIN_USER
 from livehist.errors import UnavailableError
 from livehist.master.queries.archived_blobs import ArchivedBlobNames
 from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
+    QUERY_ID_LENGTH,
+    VOLUME_FORMAT_VERSION,
     ArchiveVolume,
     EncodedQuery,
     StorageUsage,
-    check_record_version,
 )
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.user_queries import UserQueries
 from livehist.model.client_messages import DeletedQueries, Queries
-from livehist.model.codec import decode, encode
+from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.queries import QueryInfo
 from livehist.storage.blobs.names import ARCHIVE_OWNER
 from livehist.storage.metadata.fenced import Entries
@@ -34,9 +38,10 @@ _LOSS_TIMEOUT_SECONDS = 15.0
 class QueryArchive:
     """A query is either in the metadata store or in one volume. Callers serialize the methods that commit."""
 
-    def __init__(self, storage: QueryStorage) -> None:
+    def __init__(self, storage: QueryStorage, queries_by_user: defaultdict[str, UserQueries]) -> None:
         self.blob_names = ArchivedBlobNames()
         self._storage = storage
+        self._queries_by_user = queries_by_user
         self._store = storage.store
         self._blobs = storage.blobs
         self._volumes: dict[str, ArchiveVolume] = {}  # By key.
@@ -56,9 +61,18 @@ class QueryArchive:
         return sum(volume.slot_seconds_by_user.get(user, 0.0) for volume in self._volumes.values())
 
     def add_volume(self, key: str, value: bytes) -> None:
-        self._volumes[key] = decode(value, ArchiveVolume)
-        check_record_version(key, self._volumes[key].format_version)
-        self.blob_names.add_unloaded_volume(key, self._volumes[key].names_blob)
+        volume = decode(value, ArchiveVolume)
+        if volume.format_version in range(1, VOLUME_FORMAT_VERSION):
+            volume = replace(volume, is_compact=False)
+        else:
+            check_format_version(key, volume.format_version, VOLUME_FORMAT_VERSION)
+        self._volumes[key] = volume
+        self._count_borrowed_code(volume, 1)
+        self.blob_names.add_unloaded_volume(key, volume.names_blob)
+
+    def _count_borrowed_code(self, volume: ArchiveVolume, change: int) -> None:
+        for user, blobs in volume.borrowed_blobs_by_user.items():
+            self._queries_by_user[user].count_code_blobs(blobs, change)
 
     def find_volume_key(self, query_id: str) -> str | None:
         return next((key for key, volume in self._volumes.items() if volume.has_query(query_id)), None)
@@ -91,9 +105,11 @@ class QueryArchive:
                 volume_blobs.append(await self._blobs.put(ARCHIVE_OWNER, [content]))
             records_blob, names_blob = volume_blobs
             volume = ArchiveVolume.from_infos([query.info for query in queries], records_blob, names_blob)
+            volume = replace(volume, borrowed_blobs_by_user=_list_borrowed_blobs(queries))
             key = ARCHIVE_PREFIX + records_blob
             await self._store.commit({key: encode(volume), **deletions})
             self._volumes[key] = volume
+            self._count_borrowed_code(volume, 1)
             self._add_references(key, names)
         finally:
             for name in volume_blobs:
@@ -165,7 +181,7 @@ class QueryArchive:
 
     async def _replace_volume(self, key: str, queries: list[StoredQuery]) -> None:
         await (self._commit_volume(queries, {key: None}) if queries else self._store.commit({key: None}))
-        del self._volumes[key]
+        self._count_borrowed_code(self._volumes.pop(key), -1)
         for name in self.blob_names.remove_volume(key):
             self._blobs.release(name)
 
@@ -193,6 +209,15 @@ class QueryArchive:
 
     async def _read_blob(self, name: str) -> bytes:
         return await asyncio.to_thread(zstandard.decompress, await self._blobs.get(name))
+
+
+def _list_borrowed_blobs(queries: list[StoredQuery]) -> dict[str, list[str]]:
+    user_by_id, blobs_by_user = {query.id: query.user for query in queries}, defaultdict[str, set[str]](set)
+    for query in queries:
+        for blob in query.definition.blobs_by_digest.values():
+            if user_by_id.get(blob[:QUERY_ID_LENGTH]) != query.user:
+                blobs_by_user[query.user].add(blob)
+    return {user: sorted(blobs) for user, blobs in blobs_by_user.items()}
 
 
 def _select_newest(infos: list[QueryInfo], limit: int) -> list[QueryInfo]:

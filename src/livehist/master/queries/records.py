@@ -12,6 +12,7 @@ from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
 
 RECORD_FORMAT_VERSION = 3
+VOLUME_FORMAT_VERSION = 4
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
 # A release without the archive fails to decode these values as states, instead of deleting the volumes' blobs.
@@ -71,7 +72,8 @@ class ArchiveVolume(Struct, frozen=True):
     Both blobs are MessagePack in a zstd frame. `records_blob` maps IDs to `EncodedQuery`, including those of queries
     that have left `query_ids`. `names_blob` lists the blobs that those records refer to.
     `usage_by_user` covers the queries in `query_ids`. A volume is rewritten unless `is_compact`: it then has
-    records of other queries, or is of version 1, which lacks `usage_by_user`.
+    records of other queries, or is of an earlier version, which lacks fields.
+    `borrowed_blobs_by_user` has the code that a user's queries in it use, and that none of those has stored.
     """
 
     format_version: int
@@ -85,6 +87,7 @@ class ArchiveVolume(Struct, frozen=True):
     is_compact: bool = False
     readers: list[str] = []  # The users with whom any of its queries is shared.
     slot_seconds_by_user: dict[str, float] = {}
+    borrowed_blobs_by_user: dict[str, list[str]] = {}
 
     @classmethod
     def from_infos(cls, infos: list[QueryInfo], records_blob: str, names_blob: str) -> Self:
@@ -94,7 +97,7 @@ class ArchiveVolume(Struct, frozen=True):
             slot_seconds[info.user] = slot_seconds.get(info.user, 0.0) + info.usage.slot_seconds
             usages[info.user] = usages.get(info.user, StorageUsage()).add(StorageUsage(1, info.stored_byte_count))
         return cls(
-            RECORD_FORMAT_VERSION,
+            VOLUME_FORMAT_VERSION,
             "".join(f"{info.id} " for info in infos),
             sorted(usages),
             max(info.submitted_at for info in infos),

@@ -65,7 +65,8 @@ class Submission(NamedTuple):
 class QueryTable:
     def __init__(self, storage: QueryStorage, catalog: Catalog, plans: PlanCache, user_quota_bytes: int) -> None:
         self.queries: dict[str, StoredQuery] = {}  # Those that are not archived.
-        self.archive = QueryArchive(storage)
+        self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
+        self.archive = QueryArchive(storage, self._queries_by_user)
         self.plans = plans
         self.inputs = InputResolver(catalog, storage.blobs)
         self._archive_lock = asyncio.Lock()
@@ -74,7 +75,6 @@ class QueryTable:
         self._blobs = storage.blobs
         self._user_quota_bytes = user_quota_bytes
         self._catalog = catalog
-        self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._is_readable_by_blob: LRUCache[str, bool] = LRUCache(MAX_CHECKED_BLOBS)  # Of artifacts, in this term.
         self._submissions: dict[str, Submission] = {}  # By query ID.

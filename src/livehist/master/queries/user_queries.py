@@ -1,6 +1,7 @@
-"""Running totals over one user's unarchived queries, so that a quota check does not visit each of them."""
+"""Running totals over one user's unarchived queries and all of their code, so that a quota check is quick."""
 
 from collections import Counter
+from collections.abc import Collection
 
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.storage.blobs.names import sum_blob_bytes
@@ -35,10 +36,14 @@ class UserQueries:
         self._remove_state(query)
 
     def _count_code(self, query: StoredQuery, change: int) -> None:
-        blobs, counts = set(query.definition.blobs_by_digest.values()), self._query_counts_by_code_blob
-        exclusive_blobs = [blob for blob in blobs if counts[blob] == (change < 0)]
-        own_blobs = [blob for blob in blobs if blob.startswith(query.id)]
-        self.borrowed_byte_count += change * (sum_blob_bytes(exclusive_blobs) - sum_blob_bytes(own_blobs))
+        blobs = set(query.definition.blobs_by_digest.values())
+        self.borrowed_byte_count -= change * sum_blob_bytes(blob for blob in blobs if blob.startswith(query.id))
+        self.count_code_blobs(blobs, change)
+
+    def count_code_blobs(self, blobs: Collection[str], change: int) -> None:
+        """`change` is 1 for a new query or archive volume with these distinct `blobs`, and -1 for its removal."""
+        counts = self._query_counts_by_code_blob
+        self.borrowed_byte_count += change * sum_blob_bytes(blob for blob in blobs if counts[blob] == (change < 0))
         for blob in blobs:
             counts[blob] += change
             if not counts[blob]:
