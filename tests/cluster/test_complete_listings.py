@@ -126,6 +126,9 @@ def test_skim_is_a_readable_file_list(cluster):
     client.submit(lambda events: Snapshot(events, "skim"), "dy/a.root").result(120)
     checked = client.check_files("skim")
     assert ([item.pattern for item in checked.patterns], checked.problems) == (["skim"], [])
+    for name in ("skim", client.list_files("skim")[0].name):
+        with pytest.raises(RegistrationError, match="'skim' is listed together with other files"):
+            client.check_files(["dy/a.root", name])
 
 
 def test_url_glob_has_its_matches_outside_the_root(require_program):
