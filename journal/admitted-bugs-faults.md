@@ -25,7 +25,7 @@ the runs here used one machine.
 | X3 | Nodes that lie | Outside the brief's failures. |
 | X7, X23 | Reachable data is listed as missing after three crashes, or at a quota | Not silent: the ranges and the reason are listed, and `resume()` tries again. The attempts now go to [different workers](bug-small_worker_makes_data_missing.md). |
 | X13 | The 10 s include the transfer | No fix: a link carries what it can. |
-| X14 | The history checker excuses faults of sub-masters and of two masters | `check --strict-lag` does not. It is not the default, because H2 and H3 fail it. |
+| X14 | The history checker excuses faults of sub-masters and of two masters | `run` and `check` no longer do. The test under `pytest` keeps the old rule, because H2 and H3 can fail the strict one. |
 | X26 | A full sub-master disk has no timeout | [Fixed](bug-full_submaster_disk_hangs_queries.md). A writing query without its files fails with their ranges, which is as loud as `incomplete`. |
 | X28 | Some outputs bypass reduce-scatter | A speed limit; results are the same. |
 
@@ -35,7 +35,7 @@ the runs here used one machine.
 | --- | --- |
 | Foreign exceptions in merges, rounds, commits, runs, scans and plan preloading | Each fails one query, or is logged and retried (`test_exception_fails_one_query`). |
 | Unbounded logs in reports, entries in grants, missing ranges, definitions and plan keys | All have byte limits. Revoking more than 10,000 tokens of one user is refused with a message, and changes nothing. |
-| A leader that only some sites reach | [Fixed](bug-leader_without_inbound_keeps_term.md). One that only clients cannot reach keeps its term, since no node can tell. |
+| A leader that only some sites reach | [Fixed](bug-leader_without_inbound_keeps_term.md). So is [one that only clients cannot reach](bug-leader_unreachable_for_clients_keeps_term.md). |
 | A cut link to a friend's site | Fixed: a failed chunk with friends is tried at every site (`test_chunk_with_a_friend_that_fails_where_it_is_stored_goes_to_another_site`). |
 | A healed site keeps its long delivery time | It gets fewer chunks of that job until its next batch: a speed miss. |
 | A spill to a full ZFS raises SIGBUS; 2,048 stalled transfers exhaust the threads | Not reproduced. The first would be a crash of one node, and the second ends with the transfers' 60 s timeout. |

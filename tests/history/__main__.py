@@ -33,13 +33,14 @@ def run_locally(
     site_count: int = 6,
     long: bool = False,
     first_site_size: int = WORKERS_PER_SITE,
+    strict_lag: bool = True,
 ):
     """Start a cluster on this machine, inject 17 faults per round of 70 s under load, and check the history.
 
     --long selects the long workload, and adds drains. A site of over 12 workers reduces large results in two stages.
     """
     output_directory.mkdir(parents=True)
-    options = {"is_long": long, "first_site_size": first_site_size}
+    options = {"is_long": long, "first_site_size": first_site_size, "has_strict_lag": strict_lag}
     _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count, **options))
 
 
@@ -99,7 +100,7 @@ def check_directories(
     spectra_path: Path | None = None,
     clock_tolerance: float = 0.1,
     all_logs: bool = True,
-    strict_lag: bool = False,
+    strict_lag: bool = True,
 ):
     """Check the histories, fault logs and execution logs under DIRECTORIES. --no-all-logs permits lost worker logs."""
     options = {"spectra_path": spectra_path, "clock_tolerance": clock_tolerance, "has_all_logs": all_logs}

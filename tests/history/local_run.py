@@ -42,7 +42,14 @@ def _record_history(cluster, root_by_worker, history_directory, seed, round_coun
 
 
 def run_fault_test(
-    output_directory, seed, round_count, site_count, tls=True, is_long=False, first_site_size=WORKERS_PER_SITE
+    output_directory,
+    seed,
+    round_count,
+    site_count,
+    tls=True,
+    is_long=False,
+    first_site_size=WORKERS_PER_SITE,
+    has_strict_lag=False,
 ):
     """Return the checker's report. The history, the files and the nodes' logs stay in `output_directory`."""
     data_directory, history_directory = output_directory / "data", output_directory / "history"
@@ -68,4 +75,4 @@ def run_fault_test(
     ) as cluster:
         _record_history(cluster, root_by_worker, history_directory, seed, round_count, is_long)
     records = iter_records([history_directory, cluster.execution_log_directory])
-    return check_history(records)
+    return check_history(records, has_strict_lag=has_strict_lag)

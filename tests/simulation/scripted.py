@@ -99,7 +99,8 @@ def compute_outcome(monkeypatch, function, master_count=1, replicas=(("s0-root",
         await script.wait_until(task.done, 60)
         task.result()
 
-    scenario = build_scenario(0, master_count, replicas, query_fields)
+    seed = query_fields.pop("seed", 0)
+    scenario = build_scenario(seed, master_count, replicas, query_fields)
     monkeypatch.setattr("tests.simulation.runner.Scenario", lambda _: scenario)
     monkeypatch.setattr(Simulation, "_run_queries", run_queries)
-    return run_seed(0)
+    return run_seed(seed)

@@ -228,6 +228,26 @@ def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch, has_early
     run_script(monkeypatch, stop_during_restart, fixed_bytes=20_000_000, options={"unavailable_timeout": 60})
 
 
+def test_sites_attach_to_a_restored_master_that_repeats_a_term(monkeypatch):
+    async def restore_master(script):
+        master, entries = script.world.hosts["m0"], script.cluster._metadata_entries
+        await asyncio.sleep(2)
+        backup, terms = (dict(entries), dict(master.disk.blobs)), []
+        for uptime_seconds in (60, 2):  # The sites have seen higher directive numbers than the restored master's.
+            master.process.kill()
+            await asyncio.sleep(1)
+            entries.clear()
+            entries.update(backup[0])
+            master.disk.blobs = dict(backup[1])
+            script.cluster.start_host(master)
+            await asyncio.sleep(uptime_seconds)
+            terms.append(get_parent(master)._term)
+        assert terms[0] == terms[1]
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    run_script(monkeypatch, restore_master, submit_delay=70)
+
+
 def test_new_leader_starts_while_a_view_request_loads_a_result(monkeypatch):
     start_leader = Leader.start
 

@@ -1,19 +1,22 @@
 """A client finds the next leader, and the current manifest, from whatever state it is in."""
 
+import contextlib
+import math
 import threading
 import time
 from concurrent.futures import Future, wait
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from livehist.client import connection
 from livehist.client.client import Client
-from livehist.client.query import Query
+from livehist.client.query import DescribedView, Query
 from livehist.client.settings import ClientSettings
 from livehist.model.files import DatasetInfo
 from livehist.model.message import Done
-from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.model.queries import QueryInfo, QueryOptions, Status
 from tests.unit import test_leader_connection
 from tests.unit.test_leader_connection import ADDRESSES
 
@@ -54,3 +57,23 @@ def test_plan_is_loaded_from_the_manifest_that_has_replaced_a_deleted_one():
         assert query._load_plan(replace(info, datasets=[replace(dataset, manifest_blob="moved")])).result(60) == "plan"
     finally:
         has_ended.set()
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_result_that_outlasts_every_timeout_arrives_for_a_later_call(monkeypatch, is_resumed):
+    def fetch_slowly(after_sequence, wait_seconds, deadline, final_only):
+        if deadline < math.inf:
+            raise TimeoutError
+        may_arrive.wait(60)
+        return DescribedView(view, [])
+
+    may_arrive, view = threading.Event(), SimpleNamespace(sequence=1, status=Status.STOPPED)
+    query = Query(None, None, None, QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0))
+    query._fetch_view, query._fetch_info = fetch_slowly, lambda *_: SimpleNamespace(sequence=1 + is_resumed)
+    monkeypatch.setattr("livehist.client.query.RESPONSE_GRACE_SECONDS", 0.0)
+    for _ in range(2):
+        with pytest.raises(TimeoutError):
+            query.result(0)
+    may_arrive.set()
+    with pytest.raises(TimeoutError) if is_resumed else contextlib.nullcontext():
+        assert query.result(60) is view

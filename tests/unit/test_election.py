@@ -313,3 +313,18 @@ def test_lease_is_renewed_while_the_event_loop_is_blocked(monkeypatch, max_stall
         await cancel_tasks([holding])
 
     asyncio.run(block_event_loop())
+
+
+@run_with_virtual_clock
+async def test_stale_read_does_not_confirm_a_leader_whose_lease_has_expired():
+    metadata = MemoryMetadataStore({})  # Its fence stays current, as in a stale read.
+    election = Election(metadata, "a", "a:1", is_sole_master=False, run_renewals=lambda _: asyncio.Event().wait())
+    fenced = await election.acquire()
+    holder = asyncio.create_task(election.hold(fenced))
+    await fenced.confirm_leadership()
+    await asyncio.sleep(LEASE_SECONDS)
+    confirmation = asyncio.create_task(fenced.confirm_leadership())
+    await asyncio.sleep(1)
+    await cancel_tasks([holder])
+    with pytest.raises(NotLeaderError):
+        await confirmation

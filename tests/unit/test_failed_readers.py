@@ -6,7 +6,7 @@ from pyroaring import BitMap
 
 from livehist.master import availability
 from livehist.master.cluster_job import ClusterJob
-from livehist.master.machine import EndQuery, MasterMachine
+from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS, EndQuery, MasterMachine
 from livehist.model.chunks import ChunkPlan
 from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
 from livehist.model.files import FriendPart
@@ -117,6 +117,17 @@ def test_chunk_is_not_missing_while_an_attempt_is_running():
         cluster.sites["a"].uplink.add_events(JobEvents("job", failures=[ChunkFailure(0, FailureKind.READ, "", "root")]))
         cluster.run_until(cluster.now + 1, lambda *_: "queued")
     assert cluster.ends == []
+
+
+@pytest.mark.parametrize("is_log_failing", [False, True])
+def test_log_error_ends_a_query_only_if_it_is_current(is_log_failing):
+    cluster = ScriptedCluster([["root"]], {"a": (1, ["root"])})
+    send_report = cluster.sites["a"].send_report
+    cluster.sites["a"].send_report = lambda report, now: send_report(
+        replace(report, has_log_error=True, is_log_failing=is_log_failing), now
+    )
+    cluster.run_until(2 * MIN_LOG_TIMEOUT_SECONDS, lambda *_: "queued")
+    assert bool(cluster.ends) == is_log_failing
 
 
 def test_timeout_restarts_with_the_second_outage():

@@ -62,6 +62,7 @@ class LeaderConnection:
         self._caller = BlockingCaller(settings.token, settings.ca_file)
         self._reconnect_timeout = reconnect_timeout
         self._probes: dict[str, tuple[float, Future[None]]] = {}
+        self._unreachable_addresses: set[str] = set()
         self._lock = threading.Lock()
         self._pid = os.getpid()
         self._has_answer = False
@@ -172,7 +173,13 @@ class LeaderConnection:
             return [self._probes[address][1] for address in addresses]
 
     def _probe_master(self, address: str) -> None:
-        answer = self._caller.call(address, GetLeader(), timeout=PROBE_TIMEOUT).get_message(Leader)
+        request = GetLeader(list(self._unreachable_addresses))
+        try:
+            answer = self._caller.call(address, request, timeout=PROBE_TIMEOUT).get_message(Leader)
+        except UnavailableError:
+            self._unreachable_addresses.add(address)
+            raise
+        self._unreachable_addresses.discard(address)
         with self._lock:
             if len(answer.master_addresses) <= 1:
                 # The address that reached a sole master is kept: it may be a tunnel to the one that it advertises.

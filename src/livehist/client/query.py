@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
@@ -97,6 +97,7 @@ class Query:
         self._plans = plans
         self.last_info = info
         self._plan: tuple[list[str], Future[ChunkPlan]] | None = None  # With the names of its manifests.
+        self._download: tuple[int, Future[DescribedView | None]] | None = None  # With the ID of its thread's process.
         self._lock = threading.Lock()
 
     def iter_views(self, outputs: OutputKeys | None = None) -> Iterator[View]:
@@ -121,11 +122,17 @@ class Query:
         """Wait for the final view of a complete or stopped query.
 
         Raises `IncompleteResultError`, `QueryFailedError`, `QueryCancelledError`, or `TimeoutError` after `timeout`
-        seconds, which leaves the query running.
+        seconds, which leaves the query running. A transfer that outlasts `timeout` is repeated in the background, for a
+        later call.
         """
-        wait_seconds = math.inf if timeout is None else max(timeout, 0.0)
-        deadline = time.monotonic() + wait_seconds + RESPONSE_GRACE_SECONDS
-        fetched = self._fetch_view(-1, wait_seconds, deadline, final_only=True)
+        wait_until = time.monotonic() + (math.inf if timeout is None else max(timeout, 0.0))
+        deadline = wait_until + RESPONSE_GRACE_SECONDS
+        if (fetched := self._take_download(deadline)) is None:
+            try:
+                fetched = self._fetch_view(-1, max(0.0, wait_until - time.monotonic()), deadline, final_only=True)
+            except TimeoutError:
+                self._download = os.getpid(), run_in_thread(self._fetch_view, -1, 0.0, math.inf, final_only=True)
+                raise
         if fetched is None:
             raise TimeoutError(f"query {self.id} did not end within timeout={timeout} s; it continues to run")
         check_result(fetched.view)
@@ -229,6 +236,18 @@ class Query:
             return self._fetch_info(ListQueries(self.id), time.monotonic() + POLL_SECONDS)._repr_html_()
         except (LivehistError, TimeoutError) as error:
             return format_properties("Query", self.id, {"Name": self.last_info.name, "Status": f"unknown: {error}"})
+
+    def _take_download(self, deadline: float) -> DescribedView | None:
+        """Return the final view from the background, unless the query has changed since."""
+        if (item := self._download) is None or item[0] != os.getpid():
+            return None
+        if not wait([download := item[1]], None if deadline == math.inf else deadline - time.monotonic()).done:
+            raise TimeoutError(f"the result of query {self.id} has not arrived yet")
+        fetched = None if download.exception() else download.result()
+        if fetched and fetched.view.sequence != self._fetch_info(ListQueries(self.id), deadline).sequence:
+            fetched = None
+        self._download = None
+        return fetched
 
     def _control(self, action: Literal["stop", "cancel", "resume"]) -> QueryInfo:
         return self._fetch_info(ControlQuery(self.id, action))

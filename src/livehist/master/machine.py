@@ -18,7 +18,7 @@ from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
 from livehist.master.startup_errors import StartupErrors
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, Report, WaitReason
+from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, JobReport, Report, WaitReason
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
@@ -350,10 +350,14 @@ class MasterMachine(Parent[ClusterJob]):
     def _end_if_unloggable(self, job: ClusterJob, now: float) -> None:
         """End the query as incomplete once no sub-master with workers has been able to log a batch for the timeout."""
         names = sorted(job.availability.local_by_site)
-        reports = (self.children[name].report.job_reports.get(job.spec.id) for name in names)
-        is_unloggable = names and job.ledger.owned and all(report and report.has_log_error for report in reports)
+        reports = [self.children[name].report.job_reports.get(job.spec.id) or JobReport() for name in names]
+        is_unloggable = names and job.ledger.owned and all(report.has_log_error for report in reports)
         job.unloggable_since = min(job.unloggable_since, now) if is_unloggable else math.inf
-        if now - job.unloggable_since >= max(job.spec.options.unavailable_timeout, MIN_LOG_TIMEOUT_SECONDS):
+        if now - job.unloggable_since < max(job.spec.options.unavailable_timeout, MIN_LOG_TIMEOUT_SECONDS):
+            return
+        # A site whose refused batch was discarded may have recovered. Its next batch shows that.
+        other_reports = [report for report in reports if not report.is_log_failing]
+        if len(other_reports) < len(reports) and not any(report.working or report.finished for report in other_reports):
             reason = f"the disk of the sub-master is full or failing at each site with workers: {', '.join(names)}"
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, {reason: job.ledger.owned.copy()}))
 

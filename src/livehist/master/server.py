@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from livehist import metrics
 from livehist.control.ticker import call_periodically
 from livehist.errors import NotLeaderError, UnavailableError
+from livehist.master.client_contact import ClientContact
 from livehist.master.leader import Leader
 from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
@@ -14,7 +15,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
 from livehist.model.control_messages import Report
 from livehist.model.message import Message
-from livehist.model.node_messages import GetMasterState, GetPeerState, MasterState, PreloadPlans
+from livehist.model.node_messages import GetMasterState, GetPeerState, LeaderUnreachable, MasterState, PreloadPlans
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
@@ -62,6 +63,7 @@ class MasterServer:
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
         self._peers = Peers(settings, network)
+        self._client_contact = ClientContact()
 
     @property
     def leader(self) -> Leader | None:
@@ -97,10 +99,21 @@ class MasterServer:
             self._peers.record_report(message.name)
             if self._leader is not None and self._election.has_lease:
                 self._leader.receive_report(message)
+        elif isinstance(message, LeaderUnreachable) and (leader := self.leader):
+            leader.tasks.spawn(self._client_contact.check_report(leader.tokens, message.token))
 
     async def handle_request(self, request: Request) -> Reply:
+        if request.user is not None:
+            self._client_contact.record_request()
         if isinstance(request.message, client_messages.GetLeader):
-            return Reply(client_messages.Leader(self._election.leader_address, self._settings.master_addresses))
+            address = self._election.leader_address
+            if (
+                address
+                and address in request.message.unreachable_addresses
+                and isinstance(request.user, _UnverifiedUser)
+            ):
+                self._network.send(address, LeaderUnreachable(request.user.token))
+            return Reply(client_messages.Leader(address, self._settings.master_addresses))
         if isinstance(request.message, replication.REQUEST_TYPES):
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:

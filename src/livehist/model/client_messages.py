@@ -30,7 +30,9 @@ class RequestSequence(Message):
 
 
 class GetLeader(Message):
-    """Answered by any master with `Leader`."""
+    """Answered by any master with `Leader`. `unreachable_addresses` are the masters whose last call has failed."""
+
+    unreachable_addresses: list[str] = []
 
 
 class Leader(Message):

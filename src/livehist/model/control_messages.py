@@ -63,6 +63,7 @@ class JobReport(Struct, array_like=True):
     is_collecting: bool = False
     flush_seconds: float = 0.0
     has_log_error: bool = False  # The sub-master's disk has refused the last batch.
+    is_log_failing: bool = False  # That was a moment ago, so the batch has not been discarded since.
 
 
 class WaitReason(StrEnum):

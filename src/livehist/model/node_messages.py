@@ -54,6 +54,12 @@ class PeerState(Message):
     connected_term: int = 0  # Its last term in which no site reached only other masters.
 
 
+class LeaderUnreachable(Message):
+    """From a follower to the leader: the client with `token`, which is unverified, reaches only other masters."""
+
+    token: str
+
+
 class PreloadPlans(Message):
     """From the leader to the other masters: the plans of all running queries."""
 

@@ -22,6 +22,7 @@ HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
+LOG_ERROR_SECONDS = 2.0
 MAX_SERVERS_PER_ROOT = 8
 
 
@@ -299,6 +300,7 @@ class SubmasterMachine:
             ready_bytes=outbox.buffer.ready_bytes,
             is_final=True,
             has_log_error=outbox.has_log_error,
+            is_log_failing=outbox.has_log_error and now < outbox.retry_at + LOG_ERROR_SECONDS,
             is_sending=outbox.buffer.is_due or bool(outbox.list_undelivered(self.uplink.parent_incarnation)),
         )
         if job := self.packetizer.jobs.get(job_id):

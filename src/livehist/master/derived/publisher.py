@@ -124,7 +124,7 @@ class Publisher:
             return True
         await self._check_parts(query, parts)
         targets_by_name = group_targets(parts, query.user)
-        published = {info.name for info, origin in self._catalog.list_derived_datasets() if origin.query_id == query.id}
+        published = self.list_published_names(query)
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
             preparation = self._prepare_entries(query, publication, targets_by_name, resources)
@@ -138,6 +138,9 @@ class Publisher:
                     await self._catalog.commit_derived_entries(entries)
                 query.record_event("data sets published")
         return True
+
+    def list_published_names(self, query: StoredQuery) -> set[str]:
+        return {info.name for info, origin in self._catalog.list_derived_datasets() if origin.query_id == query.id}
 
     async def _build_empty_chunks(self, query: StoredQuery, plan: ChunkPlan, parts: PartsByTarget) -> list[Chunk]:
         """A user without derived data needs no call, unless the query writes or reads some."""

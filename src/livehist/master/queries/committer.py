@@ -33,6 +33,12 @@ MAX_STOP_SECONDS = 4.0  # For the flush of small outputs.
 STOP_TRANSFER_COUNT = 3  # Large outputs may follow an earlier batch, and then travel to a sub-master and to the leader.
 MAX_STOPPED_PUBLICATION_SECONDS = 60.0
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
+# A quota does not end a publication, so its command must not hide the user's.
+_REPLACEMENTS = {
+    (Status.STOPPED, Status.CANCELLED),
+    (Status.INCOMPLETE, Status.CANCELLED),
+    (Status.INCOMPLETE, Status.STOPPED),
+}
 
 
 class Committer:
@@ -92,9 +98,8 @@ class Committer:
         self._wakeup.set()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
-        """The first command wins, but a cancellation replaces a stop. `commit` is that of the client's request."""
-        statuses = self._end_command and self._end_command.status, command.status
-        if self._end_command is None or statuses == (Status.STOPPED, Status.CANCELLED):
+        """The first command wins, unless `_REPLACEMENTS` has both. `commit` is that of the client's request."""
+        if self._end_command is None or (self._end_command.status, command.status) in _REPLACEMENTS:
             self._end_command, self._end_commit, self._end_requested_at = command, commit, get_time()
         self._wakeup.set()
 
@@ -143,12 +148,16 @@ class Committer:
         return is_reading and self.query.definition is not self._definition
 
     def _is_ending(self) -> bool:
-        """A query that has saved all its chunks completes despite a quota or, within a time limit, its user's stop."""
+        """A query that has saved all its chunks completes despite a quota or, within a time limit, its user's stop.
+
+        So does one that is cancelled after it has published a data set.
+        """
         if (command := self._end_command) is None:
             return False
         if self.is_suspended or not self.job.has_plan or self.query.state.coverage != self.job.plan.all_chunks:
             return True
-        if command.status is Status.STOPPED and command.error is None:
+        is_too_late = command.status is Status.CANCELLED and self._publisher.list_published_names(self.query)
+        if is_too_late or (command.status is Status.STOPPED and command.error is None):
             return get_time() >= self._end_requested_at + MAX_STOPPED_PUBLICATION_SECONDS
         return command.status is not Status.INCOMPLETE
 

@@ -239,6 +239,7 @@ class Election:
 
     async def _keep_lease(self, fenced: FencedStore) -> None:
         self._extend_stall_deadline()
+        fenced.is_lease_expired = lambda: get_time() >= self._lease_expiry_time
         renewals = self._run_renewals(functools.partial(self._send_renewals, fenced.term))
         fenced.end_term(await run_with_background(renewals, self._report_liveness()))
 

@@ -45,6 +45,7 @@ class FencedStore:
     def __init__(self, metadata: MetadataStore, term: int) -> None:
         self.term = term
         self.end_reason: str | None = None
+        self.is_lease_expired: Callable[[], bool] = bool
         self._metadata = metadata
         self._transaction_count = 0
         self._queue: deque[_Commit] = deque()  # includes the group in flight
@@ -95,6 +96,9 @@ class FencedStore:
                 fence = await self._read_fence()
                 if fence is None or not fence.startswith(f"{self.term}:".encode()):
                     self.end_term("another term has begun")
+            # etcd can answer with stale data after a pause (its issue 20418). A renewal is a write, so it cannot.
+            while self.end_reason is None and self.is_lease_expired():
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
     async def commit(self, writes: Entries) -> None:
         """Apply `writes` atomically, after every commit that was called earlier. Cancellation does not withdraw them.
