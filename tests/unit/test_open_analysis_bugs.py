@@ -1,5 +1,10 @@
 """Known cases in which a query differs from a single process. The README lists them."""
 
+import contextlib
+import os
+import subprocess
+import sys
+
 import pytest
 
 from livehist.errors import QueryFailedError
@@ -46,3 +51,35 @@ def test_trial_call_may_have_filled_over_a_megabyte_of_a_cached_buffer(project):
     """)
     analysis({"x": range(300_000)})
     assert project.compute_outputs(analysis) == 30
+
+
+@pytest.mark.xfail(strict=True, reason="a typed container cannot be pickled, and a memo cannot be told from a setting")
+def test_trial_call_may_have_filled_a_typed_dict(project):
+    analysis = project.load_module("""
+        import numba
+        SQUARES = numba.typed.Dict.empty(numba.int64, numba.int64)
+        def process(events): return SQUARES.setdefault(len(events), len(events) ** 2)
+    """)
+    analysis([1])
+    assert project.compute_outputs(analysis) == 300
+
+
+@pytest.mark.xfail(strict=True, reason="a library's large object is not compared, since using it may change it")
+def test_change_to_a_large_cached_object_of_a_library_is_shipped_or_refused(project):
+    pytest.importorskip("scipy")
+    analysis = project.load_module("""
+        import functools, numpy, scipy.interpolate
+        load = functools.cache(lambda: scipy.interpolate.interp1d(*numpy.random.default_rng(1).random((2, 200_000))))
+        def process(events): return [load().bounds_error]
+    """)
+    analysis.__globals__["load"]().bounds_error = False
+    with contextlib.suppress(QueryFailedError):
+        assert project.compute_outputs(analysis) == [False] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="no variable shows that the analysis depends on the hash secret")
+def test_set_that_only_a_function_builds_has_the_order_of_the_client(project):
+    script = "import livehist; f = lambda _: list(set('abcdefgh')); "
+    script += "print(livehist.run_local(f, 'events.root').outputs == f(0))"
+    environment = os.environ | {"PYTHONHASHSEED": "1"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "True\n"

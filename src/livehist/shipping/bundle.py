@@ -19,6 +19,7 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
+from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.explicit_settings import list_explicit_names
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
@@ -71,11 +72,15 @@ def build_bundle(
     variables |= encode_variables(defaults)
     withheld_names = os.environ.keys() - environment.keys() - defaults.keys()
     overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
-    shipped_analysis = analysis
+    shipped_analysis, settings = analysis, list_explicit_settings()
     changes = ModuleChanges({}, {}, [], [], {})
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, digests = bundle_files
+        configured_names = list_configured_packages(settings, pickler, collector.list_libraries())
+        if new_names := [name for name in configured_names if name not in forced_names]:
+            forced_names += tuple(new_names)
+            continue
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
         previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names, overrides)
@@ -102,7 +107,7 @@ def build_bundle(
         ),
         bool(caches),
         list_pandas_options(collector.list_libraries()),
-        list_explicit_names(list_explicit_settings(), pickler, changes.expected_import.module_names),
+        list_explicit_names(settings, pickler, changes.expected_import.module_names),
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]

@@ -21,6 +21,7 @@ class Setting(NamedTuple):
     owner: str
     name: str
     is_call: bool = False
+    is_statement: bool = False  # A call whose result is discarded. Its `owner` may be a dotted name.
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -34,6 +35,9 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
             return
         case ast.FunctionDef(name=name) | ast.AsyncFunctionDef(name=name):
             scope = scope or name
+        case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee)):
+            owner, _, name = ast.unparse(callee).rpartition(".")
+            yield Setting(scope, owner, name, is_call=True, is_statement=True)
         case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)):
             yield Setting(scope, "", name, is_call=True)
         case ast.Assign(value=value) | ast.AnnAssign(value=value) if value and _is_set(value):

@@ -4,13 +4,14 @@ import dis
 import functools
 import itertools
 from collections import Counter
-from collections.abc import Collection, Iterable
-from types import CodeType, FunctionType, ModuleType
+from collections.abc import Collection
+from types import CodeType, ModuleType
 from typing import Any
 
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.expected_import import Candidate
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.local_modules import iter_code_objects
+from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import AnalysisPickler
 
 
@@ -30,13 +31,14 @@ def _has_secret_order(value: Any) -> bool:
     return is_set and len(value) > 1 and not all(isinstance(member, int | float) for member in value)
 
 
-def find_iterated_set(candidates: Iterable[Candidate], used_values: list[Any]) -> str | None:
+def find_iterated_set(candidates: list[Candidate], used_values: list[Any]) -> str | None:
     """Name a candidate that holds a set, unless it is one that the code in `used_values` only tests for members."""
     holders = [item for item in candidates if any(map(_has_secret_order, list_reachable_objects(item.value)))]
+    module_names = {item.variable.module_name for item in candidates}
     uses = {
         use
         for part in list_reachable_objects(used_values if holders else None)
-        if type(part) is FunctionType and is_local_path(part.__module__ or "", part.__code__.co_filename)
+        if is_user_function(part, module_names)
         for use in _list_uses(part.__code__)
     }
     for variable, *_ in holders:

@@ -20,7 +20,7 @@ from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import is_importable
 
-_MODIFYING_METHODS = frozenset(
+MODIFYING_METHODS = frozenset(
     {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
 )
 _MAGIC_FUNCTIONS = ("run_cell_magic", "run_line_magic")
@@ -88,7 +88,7 @@ def _parse_statements(source: str) -> _Statements:
                     statements.aliases[name] = original.names
             case ast.Call(func=ast.Attribute(value=owner, attr="update")) if keys := _list_updated_keys(node):
                 targets += [_parse_target(owner, True, (key,)) for key in keys]
-            case ast.Call(func=ast.Attribute(value=owner, attr=method)) if method in _MODIFYING_METHODS:
+            case ast.Call(func=ast.Attribute(value=owner, attr=method)) if method in MODIFYING_METHODS:
                 targets.append(_parse_target(owner, is_container=True))
             case ast.Call(func=ast.Name(id="setattr"), args=[owner, ast.Constant(value=str(name)), _]):
                 targets.append(_parse_target(ast.Attribute(owner, name)))

@@ -3,7 +3,7 @@
 import operator
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -76,17 +76,24 @@ def iter_variables(module_name: str, owner: Any = None, prefix: str = "") -> Ite
             yield from iter_variables(module_name, value, f"{variable.path}.")
 
 
+def is_user_function(value: Any, shipped_names: Container[str]) -> bool:
+    """`shipped_names` may include installed modules."""
+    if type(value) is not FunctionType:
+        return False
+    return value.__module__ in shipped_names or is_local_path(value.__module__ or "", value.__code__.co_filename)
+
+
 def find_used_names(root_names: Iterable[str], values: Mapping[Variable, Any]) -> set[str]:
     """Return `root_names`, and the names in all of the user's code that is reachable from globals of those names."""
     values_by_name = defaultdict(list)
     for variable, value in values.items():
         values_by_name[variable.global_name].append(value)
-    used_names: set[str] = set()
+    used_names, module_names = set[str](), {variable.module_name for variable in values}
     names = {"__getattr__", *root_names}
     while names := names - used_names:
         used_names |= names
         for item in list_reachable_objects([values_by_name[name] for name in names]):
-            if type(item) is FunctionType and is_local_path(item.__module__ or "", item.__code__.co_filename):
+            if is_user_function(item, module_names):
                 names.update([item.__qualname__.partition(".")[0], *list_code_names(item.__code__)])
             elif issubclass(type(item), type):
                 names.update(base.__qualname__.partition(".")[0] for base in (*item.__mro__, type(item)))

@@ -1,0 +1,51 @@
+"""A script's call that configures an installed package in pure Python has its effect on the workers."""
+
+import os
+import subprocess
+import sys
+
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+SOURCE_BY_PACKAGE = {
+    "by_global": "def configure(year):\n global YEAR\n YEAR = year\nYEAR = 0\ndef get_year(): return YEAR",
+    "by_item": "def configure(year): ITEMS['year'] = year\nITEMS = {'year': 0}\ndef get_year(): return ITEMS['year']",
+    "by_list": "def configure(year): YEARS.append(year)\nYEARS = [0]\ndef get_year(): return YEARS[-1]",
+    "by_method": """
+        class Config:
+            year = 0
+            def configure(self, year): self.year = year
+        CONFIG = Config()
+        configure = CONFIG.configure
+        def get_year(): return CONFIG.year
+    """,
+    "by_class": """
+        class Config:
+            year = 0
+            @classmethod
+            def configure(cls, year): cls.year = year
+        configure = Config.configure
+        def get_year(): return Config.year
+    """,
+    "stateless": "def configure(year): print(end='')\ndef get_year(): return 2018",
+}
+
+
+def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
+    for name, source in SOURCE_BY_PACKAGE.items():
+        project.write_file(f"site-packages/{name}/__init__.py", source)
+    names = ", ".join(SOURCE_BY_PACKAGE)
+    script = f"""
+        import livehist, {names}
+        from by_list import configure
+        by_global.configure(2018); configure(2018); by_method.CONFIG.configure(2018); stateless.configure(2018)
+        def main():
+            by_item.configure(2018)
+            by_class.Config.configure(2018)
+            process = lambda _: [(item.get_year(), "site-packages" in item.__file__) for item in ({names})]
+            print(livehist.run_local(process, "events.root").outputs)
+        main()
+    """
+    project.write_file("script.py", script)
+    environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
+    output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
+    assert output == f"{[(2018, False)] * 5 + [(2018, True)]}\n"
