@@ -9,8 +9,8 @@
 | Large tables are compared by `==`. | [Fixed](bug-known_w5_w6_state_not_restored.md). |
 | An absolute path is refused only if the code spells it out. | Fixed for [the home directory](bug-known_w7_w8_client_inputs_dropped.md) and for paths in module variables. Refusing every other miss would refuse `if os.path.exists("/cvmfs")`. |
 | A variable that the standard library reads is unset. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for the time zone and the account name. The locale belongs to the numeric profile. |
-| A file or variable that only C code or a subprocess looks for is absent. | Open. Seeing those lookups takes ptrace or a preloaded library, and sending everything would store the client's tokens with the query. |
-| A call that configures an installed package is dropped. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for `pandas.set_option`. Open for others. |
+| A file or variable that only C code or a subprocess looks for is absent. | Open. inotify reported no failed lookup. A dangling link under each withheld name did record one in its access time, but it blocks creating that name, and covers no absolute path or variable. Tracing every system call would slow all analyses, and `getenv` makes none. Sending everything would store the client's tokens with the query. |
+| A call that configures an installed package is dropped. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for `pandas.set_option`, and for [direct setters in pure Python](bug-package_configured_by_call.md). Open for others. |
 | Installed packages' numba code, and code with `boundscheck=False`, has no bounds checks. | No bug: it behaves as in a single process. The helpers of a `livehist.jit` loop are checked. |
 | A split changes rounding and random streams, so equality needs the same chunks and splits. | No fix: a single process's floating-point sums and streams depend on its chunks too, and a chunk that does not fit must be split. `view.splits` reproduces the result. |
 | Equality needs the workers' library versions, instruction set and C library. | No fix: other libraries compute other bits. Nodes and clients with other versions are refused or get an environment. |

@@ -9,6 +9,7 @@ worker's order, and `list(set(...))` is refused.
 **Cause.** The client's cache entries are unpickled whatever the versions. An executor [with other
 packages](bug-client_values_replace_those_of_requirements.md) recognizes a reordering only in lists and tuples.
 
-**Fix.** None yet. Call `cache_clear()` before submitting, and sort the set.
+**Fix.** A cached table is a pickle of its own, which only the same version of pandas opens. Another compares a digest of its own table
+as CSV, and refuses a difference. Executors run with [the client's hash secret](client-hash-secret.md), so their own import has its order.
 
-**Test.** tests/known_issues/scripts/cached_table_or_set_order_fails_with_requirements.py, an expected failure.
+**Test.** `test_cached_table_of_another_version_of_pandas_is_compared_and_not_unpickled` in tests/unit/test_client_state.py.

@@ -7,7 +7,8 @@ dropped.
 
 **Cause.** A summary had 16 blocks, whose tolerance for rounding hid one item. Digests ignore identity.
 
-**Fix.** A summary has up to 1,024 blocks. The exchanged sentinel is open: it needs digests that name the module's
-objects.
+**Fix.** A summary has up to 1,024 blocks. Variables and cached results are also compared by the names of the sentinels in them, and
+a shipped sentinel stays the module's. A first version took every instance without attributes for a sentinel, and refused objects
+with a `cached_property`.
 
-**Test.** tests/unit/test_value_summaries.py; the open form is in tests/unit/test_open_analysis_bugs.py.
+**Test.** tests/unit/test_value_summaries.py, and `test_exchanged_sentinel_is_shipped` in tests/unit/test_client_state.py.

@@ -11,6 +11,7 @@ before that call.
 **Fix.** It compares the generators' states. One that a second call continues, and that ends the same under another
 chunk's seed, would repeat.
 
-`Philox(key=count)` remains open: numpy has no hook for a key, and that generator leaves no state behind.
+numpy has no hook for the key or counter of `Philox`, so executors replace that name with a class that records them.
 
-**Test.** `test_seed_that_depends_on_earlier_calls_is_refused` in tests/unit/test_state_between_chunks.py.
+**Test.** `test_seed_that_depends_on_earlier_calls_is_refused` in tests/unit/test_state_between_chunks.py, and
+`test_philox_stream_from_a_count_of_calls_is_refused` in tests/unit/test_client_state.py.

@@ -7,6 +7,7 @@
 **Cause.** The reference import is a fork, so it has the client's hash seed and found no difference. Executors use the
 seed 0.
 
-**Fix.** [Each executor checks its own import](executor-import-check.md) and takes the client's value.
+**Fix.** [Each executor checks its own import](executor-import-check.md). If that differs, it is replaced by one with
+[the client's hash secret](client-hash-secret.md).
 
 **Test.** `test_order_of_a_set_and_the_command_line_are_those_of_the_client` in tests/unit/test_import_check.py.

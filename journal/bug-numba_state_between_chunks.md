@@ -12,5 +12,9 @@
 | `random.seed` did not compile in an executor. | livehist replaces that function, and numba knew only the original. | The replacement has an overload. |
 | An edited signature ran on the workers without a reload. | Digests lacked the signatures. | They have them. |
 
+A single process keeps the global of its first call in such a function. No worker knows which chunk that would be, so each chunk is a
+first call here too, and compiles with its own value. Keeping an executor's first value, as 188a457 did, makes the result depend on the
+schedule, and so would a refusal, which needs an executor to see two values. Only a global that really varies costs compilations.
+
 **Test.** The tests of numba functions in tests/unit/test_state_between_chunks.py, tests/unit/test_import_check.py and
 tests/unit/test_compiled_constants.py.

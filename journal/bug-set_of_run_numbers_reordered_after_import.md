@@ -6,7 +6,7 @@
 
 **Cause.** Executors refill each set before the first chunk, so that restoring it later gives the same order.
 
-**Fix.** None yet. Without the refill, the order after a chunk has modified a set would depend on the schedule, and
-Python cannot restore a set's layout.
+**Fix.** A set is refilled only after a chunk has modified it. If that does not give its order and table size, the analysis is loaded
+again for each chunk. A script's set arrives [with the client's order](client-hash-secret.md).
 
-**Test.** An expected failure in tests/unit/test_open_analysis_bugs.py.
+**Test.** tests/unit/test_hash_secret.py and tests/unit/test_ordered_sets.py.

@@ -8,10 +8,11 @@
 **Cause.** Values are replaced after the imports, and a value without a pickle was compared without its floats.
 
 **Fix.** Once a variable has really changed, all that cannot be replaced must be equal up to rounding, and no compiled function
-may read it. Enums and named tuples are never altered. Otherwise the query is refused, with the advice to sort the set.
+may read it. Enums and named tuples are never altered. Otherwise the query is refused.
 Replacing each value as its statement ends was rejected: later statements may modify it, and a list that only the import
 uses has no expected value.
 
-**Cost.** An analysis with such a table is refused even if it labels its outputs by name.
+That now applies only to differences between machines. For the order of a set, executors run with
+[the client's hash secret](client-hash-secret.md), and the analysis gives the client's result.
 
 **Test.** `test_order_of_a_set_and_the_command_line_are_those_of_the_client` in tests/unit/test_import_check.py.

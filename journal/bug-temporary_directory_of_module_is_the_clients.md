@@ -6,6 +6,6 @@
 
 **Cause.** Its name differs in each import, so it is shipped like an assignment.
 
-**Fix.** None yet. Create the directory inside a function, which may be cached.
+**Fix.** The reference import records the paths that `tempfile` generates. A variable that differs only in those is left to each executor.
 
-**Test.** An expected failure in tests/unit/test_open_analysis_bugs.py.
+**Test.** `test_temporary_path_of_a_module_is_that_of_the_worker` in tests/unit/test_client_state.py.

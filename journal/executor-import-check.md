@@ -11,13 +11,12 @@ has the client's hash seed, packages and absolute paths, so it hides every diffe
 | Digests, with the small values in reserve | Chosen. |
 
 The fork remains for changes and edits. For each variable in use that it found equal, the artifact has a digest and, up to
-1 MiB, a pickle. An executor whose value differs takes the differing parts of the client's, and keeps its equal ones. A
-needless merge changes nothing, so that digest can be strict.
+1 MiB, a pickle. An executor whose value differs is first replaced by one with [the client's hash secret](client-hash-secret.md). If
+it still differs, that takes the differing parts of the client's, and keeps its equal ones. A needless merge changes nothing, so that digest can be strict.
 
 Without a pickle a difference means a refusal, so a second digest omits what differs between correct imports: floats, and
 the objects of installed packages, some of which executors patch. Floats count too if the import lacked an input, or if
-another variable was replaced. A large array of floats that the order of a set permutes passes only if no smaller variable in use
-shows that order.
+another variable was replaced.
 
 **Wrong guesses.**
 
@@ -25,26 +24,25 @@ shows that order.
   was overwritten. If a declared variable differs from the client's, a second fork finds the variables that it affects.
 - That whole values could be replaced, one variable at a time. See [the mixed orders](bug-set_order_replaced_in_only_some_variables.md),
   [the lost identities](bug-replaced_value_loses_object_identity.md) and [the client's paths](bug-client_paths_replace_paths_of_worker.md).
+- That merging could give an import the client's order of sets. It cannot reach what functions derive from that order later.
 - That unnamed variables could be sent freely. `getattr` anywhere makes all variables count, including a token that the
   import read from a file. They get no pickle if the import opened a file beside the shipped and installed ones.
 
 **Cost.** A query grows by up to 4 MiB. Each executor hashes the variables in use once. A global that describes the machine,
-such as `os.cpu_count()`, now has the client's value, as a script's global always had. The analysis format is version 3.
+such as `os.cpu_count()`, now has the client's value, as a script's global always had.
 
 ## What remains
 
-Patching values after an import with another hash seed cannot reach everything that the import derived from them. An independent
-model saw these forms on a cluster. They have no scripts, and most were not repeated on the final code.
+tests/unit/test_open_analysis_bugs.py has a test of each.
 
-| Form | Outcome | Worked in 188a457 |
+| Form | Outcome | Why |
 | --- | --- | --- |
-| A function rebuilds a set, and pairs it with a module's list | **Wrong answer** | Yes |
-| Keys from `hash(name)`; classes that are created in a set's order | **Wrong answer** | Yes |
-| A set is paired with an awkward array, Series, category axis or filtered list that was built from it | Wrong answer | No |
-| A change to a `threading.local`, a `ContextVar` or a large cached object of a library | Wrong answer | No |
-| An unrelated variable of the script has the name of a lazily set attribute, which disables the check for trial calls | Wrong answer | No |
-| `list(set(...))` when a package in use has another version; an enum from a set | Refused | Yes |
-| A typed dict as a memo after a trial call; a setting from a module's setter | Refused | Yes |
+| A change to a cached object of a library that exceeds 1 MiB | Wrong answer, as in 188a457 | Using such an object fills its own caches, so a comparison would refuse every trial call. |
+| A numba typed dict as a memo after a trial call | Refused; it ran in 188a457 | It cannot be told from a changed setting, which 188a457 dropped. If it were shipped, a trial call's counts in it would go unnoticed. |
+| A cached buffer of which a trial call has filled more than 1 MiB | [Refused](bug-large_buffer_or_rounded_table_refused.md); it ran in 188a457 | It cannot be told from a changed table. |
 
-Running executors with the client's hash seed would remove the forms with sets. It needs a template per seed, and a client that was
-started with a known one.
+## Public analyses
+
+All seven processors of benchmarks/outside_analyses.py give the outputs of 188a457 and of coffea's iterative executor, on 6,000 events
+in six chunks. An earlier comparison had reported two column accumulators of `btv` as different. That class has no `==`; their arrays
+are equal. An analysis for `apply_to_fileset` is refused by name with dask-awkward 2026.2.1, which needs dask 2025.3.1.

@@ -49,3 +49,8 @@ def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
     assert output == f"{[(2018, False)] * 5 + [(2018, True)]}\n"
+
+
+def test_module_may_hold_an_object_whose_dict_is_none(project):
+    source = "class Proxy:\n __slots__ = ()\n def __getattr__(self, name): return None\nPROXY = Proxy()\n"
+    assert project.compute_outputs(project.load_module(source + "def process(_): return [PROXY.cut]")) == [None] * 3

@@ -64,7 +64,7 @@ def list_set_orders(pickler: AnalysisPickler, module_names: Collection[str]) -> 
     own_names = {"__main__", "argparse", "types", *module_names}
     for value in pickler.objects.values():
         if type(value).__module__ not in own_names and not callable(value) and not isinstance(value, ModuleType):
-            skipped_ids.update(map(id, getattr(value, "__dict__", {}).values()))  # A library's own sets.
+            skipped_ids.update(map(id, (getattr(value, "__dict__", None) or {}).values()))  # A library's own sets.
     orders = {}
     for index, (value, members) in enumerate(pickler.sets):
         if id(value) not in skipped_ids and pickler.set_reference_counts[id(value)] > member_test_counts[id(value)]:

@@ -52,7 +52,7 @@ def is_importable(value: Any) -> bool:
     if module_name in (None, "__main__") or is_loaded_specially(module_name):
         return False
     found: Any = sys.modules.get(module_name or "")
-    for name in getattr(value, "__qualname__", "").split("."):
+    for name in str(getattr(value, "__qualname__", "")).split("."):
         found = inspect.getattr_static(found, name, None)
     return found is value
 

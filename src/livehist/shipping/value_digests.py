@@ -77,7 +77,7 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
         return [value.__module__, value.__qualname__, value.__bases__, is_importable(value)]
     if isinstance(value, functools.partial):  # `update_wrapper` may have given it `__wrapped__`.
         return [value.func, value.args, value.keywords]
-    if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
+    if isinstance(value, staticmethod | classmethod) or "__wrapped__" in (getattr(value, "__dict__", None) or ()):
         wrapped = value.__wrapped__
         is_eager = _get_type_name(value) == "CPUDispatcher" and not value._can_compile
         signatures = repr(value.nopython_signatures) if is_eager else None
@@ -159,7 +159,7 @@ def _list_structure_parts(
         return _list_parts(value)
     if isinstance(value, CellType | ModuleType | PurePath | re.Pattern):
         return _list_parts(value)
-    if isinstance(value, staticmethod | classmethod) or "__wrapped__" in getattr(value, "__dict__", ()):
+    if isinstance(value, staticmethod | classmethod) or "__wrapped__" in (getattr(value, "__dict__", None) or ()):
         wrapped = value.__wrapped__  # Its defaults are no variables of their own.
         defaults = [getattr(wrapped, name, None) for name in ("__defaults__", "__kwdefaults__")]
         return [wrapped, *defaults] if is_shipped(wrapped) else None

@@ -1,0 +1,16 @@
+# Random numbers that the first call stored differed between chunks
+
+**Found by** an independent model that tested the fixes of analysis code.
+
+**Symptom.** Each chunk drew its own toy parameters, where a single process draws them once.
+
+**Cause.** Every chunk is a first call.
+
+**Fix.** It is refused. If a chunk draws numbers and changes state, its first half runs as a first call with several seeds, and later calls
+follow on both halves. An entry is refused if it depends on that seed, no later call modifies it, and a later output depends on the seed
+too. A stored generator, a memo of each chunk and an accumulator are modified later. A running maximum survives a probe by chance, so an
+entry must survive 16.
+
+**Cost.** Four to eight calls on halves of one chunk, and a repetition of it, per executor and data set, for an analysis that does both.
+
+**Test.** tests/unit/test_stored_random_numbers.py.
