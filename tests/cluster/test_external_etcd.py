@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 
+import numpy as np
 import pytest
 import uvloop
 
@@ -20,6 +22,8 @@ from livehist.storage.etcd.store import EtcdStore
 from livehist.testing.generator import generate_dataset
 from livehist.transport.credentials import TlsFiles
 from tests.cluster.etcd_cluster import HOST, create_tls_files
+from tests.cluster.test_derived_data import wait_until, write_tree
+from tests.cluster.test_derived_life_cycle import read_ids, submit_skim
 from tests.metadata_checks import check_metadata_store
 
 ENDPOINT = f"{HOST}:7379"
@@ -122,3 +126,37 @@ def test_cluster_survives_an_etcd_restart_and_the_loss_of_its_leader(tmp_path, t
     with pytest.raises(LivehistError, match="another metadata store"), start_cluster(None):
         pass
     assert not any(tmp_path.glob("state/masters/*/etcd"))
+
+
+def test_restored_etcd_serves_its_results_and_later_derived_files_stay(tmp_path, tls):
+    @contextlib.contextmanager
+    def connect_to_cluster():
+        with run_etcd(tmp_path, tls), start_configured_cluster(tmp_path / "config", tmp_path / "run"):
+            settings = read_settings(tmp_path / "config/client.toml")
+            with livehist.connect(settings.url, settings.token, settings.ca_file) as client:
+                yield client
+
+    (tmp_path / "data").mkdir()
+    write_tree(tmp_path / "data/0.root", {"id": np.arange(10)})
+    files = TlsFiles("certificate.pem", "certificate.pem", "key.pem")
+    etcd = ExternalEtcdConfig(endpoints=[f"https://{ENDPOINT}"], tls=files)
+    site = SiteSpec(submaster=HOST, workers=[HOST], slot_count=1, local_roots={"disk": "data"})
+    initialize_cluster(
+        Topology(sites={"a": site}, state_directory="state", external_etcd=etcd), tmp_path / "config", tmp_path
+    )
+    with connect_to_cluster() as client:
+        submit_skim(client, "earlier", "0.root").result(120)
+    backups = {
+        path: shutil.copytree(path, tmp_path / "backup" / path.name)
+        for path in (tmp_path / "etcd", tmp_path / "state/masters")
+    }
+    with connect_to_cluster() as client:
+        (later_query := submit_skim(client, "later", "0.root")).result(120)
+    for path, backup in backups.items():
+        shutil.rmtree(path)
+        backup.rename(path)
+    with connect_to_cluster() as client:
+        assert [info.name for info in client.list_datasets()] == ["earlier"]
+        assert read_ids(client, "earlier") == list(range(10))
+        wait_until(lambda: any("keeping" in path.read_text() for path in tmp_path.glob("run/logs/master-*")))
+    assert len(list(tmp_path.glob(f"state/*/*/derived/*/files/{later_query.id}/*"))) == 2

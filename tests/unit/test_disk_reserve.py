@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from livehist.deploy import assembly
 from livehist.system import disk_reserve
 
 TOTAL_BYTES, RESERVE_BYTES, BALLAST_BYTES = 32 << 20, 8 << 20, 1 << 20
@@ -44,3 +45,14 @@ def test_ballast_is_created_after_a_failed_write(tmp_path, disk):
         task.cancel()
 
     asyncio.run(run_maintenance(tmp_path / "missing" / "ballast"))
+
+
+def test_master_frees_its_ballast_before_it_opens_its_store(tmp_path, disk, monkeypatch):
+    async def open_store(*_):
+        raise OSError(f"ballast exists: {path.exists()}")
+
+    disk_reserve._update_ballast(path := tmp_path / "ballast")
+    disk.free = 0
+    monkeypatch.setattr(assembly, "open_metadata_store", open_store)
+    with pytest.raises(OSError, match="ballast exists: False"):
+        asyncio.run(assembly._assemble_master(SimpleNamespace(state_directory=tmp_path), None, None))

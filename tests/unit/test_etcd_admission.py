@@ -80,10 +80,18 @@ def test_peers_of_another_cluster_are_ignored(local_id, peer_ids, expected_ids):
 def test_state_of_version_2_has_the_cluster_id_of_its_peers(tmp_path):
     asyncio.run(MemberStateFile(tmp_path, "a").update_state(phase=Phase.VOTER))
     record = json.loads((tmp_path / "state.json").read_text())
-    del record["state"]["cluster_id"]
+    del record["state"]["cluster_id"], record["checksum"]
     record["state"]["version"] = 2
     (tmp_path / "state.json").write_text(json.dumps(record))
     assert MemberStateFile(tmp_path, "a").state.get_cluster_id() == ""
+
+
+@pytest.mark.parametrize(("old", "new"), [('"name":"a"', '"name":"c"'), ('"b":1', '"b":9'), ('"own"', '"owo"')])
+def test_corrupt_state_counts_as_absent(tmp_path, old, new):
+    asyncio.run(MemberStateFile(tmp_path, "a").update_state(phase=Phase.VOTER, counters={"b": 1}, cluster_id="own"))
+    (path := tmp_path / "state.json").write_text(path.read_text().replace(old, new))
+    state = MemberStateFile(tmp_path, "a").state
+    assert (state.phase, state.counters, state.cluster_id) == (Phase.EMPTY, {}, None)
 
 
 def test_copy_of_the_state_directory_is_detected(tmp_path):

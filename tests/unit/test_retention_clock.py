@@ -48,3 +48,19 @@ async def test_no_query_expires_early_whatever_the_wall_clocks_show(monkeypatch,
     offsets = random.Random(seed).choices([0, 0, 7200, -7200, 100, -100], k=30)
     ages = await measure_ages_at_expiry(monkeypatch, offsets + [0] * 10, step_seconds)
     assert ages and min(ages) >= RETENTION_SECONDS
+
+
+@pytest.mark.parametrize("slow_pass_count", [1, 2])
+@run_with_virtual_clock
+async def test_query_that_ends_just_before_its_clock_is_corrected_does_not_expire_early(monkeypatch, slow_pass_count):
+    store = await Election(MemoryMetadataStore({}), "master", "master", is_sole_master=True).acquire()
+    await (clock := RetentionClock(store, RETENTION_SECONDS)).load()
+    set_wall_clock(monkeypatch, -7200)
+    for _ in range(slow_pass_count):
+        await clock.advance_cutoff()
+        await asyncio.sleep(60)
+    end_time, committed_at = get_time(), clock.get_commit_time()
+    set_wall_clock(monkeypatch, 0)
+    while await clock.advance_cutoff() <= committed_at:
+        await asyncio.sleep(PASS_SECONDS)
+    assert get_time() - end_time >= RETENTION_SECONDS

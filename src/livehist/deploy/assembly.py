@@ -27,7 +27,7 @@ from livehist.submaster.cluster_identity import load_identity, save_identity
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.system.cpu_slowdown import CpuSlowdown
-from livehist.system.disk_reserve import maintain_ballast
+from livehist.system.disk_reserve import check_ballast, maintain_ballast
 from livehist.system.disk_watchdog import DiskWatchdog
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.executor_requests import write_parts
@@ -58,6 +58,7 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 
 async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
+    await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
     metadata, services, run_renewals, can_vote, is_admitted = await open_metadata_store(config, resources)
     blobs = DirectoryBlobStore(directory / "blobs", is_admitted)
     settings = LeaderSettings(

@@ -27,11 +27,15 @@ def measure_available_bytes(directory: Path) -> int:
 async def maintain_ballast(path: Path) -> None:
     """Hold part of the reserve in the file at `path`, and free it when another program has filled the disk."""
     while True:
-        try:
-            await asyncio.to_thread(_update_ballast, path)
-        except OSError as error:
-            logger.debug("cannot update %s: %s", path, error)
+        await check_ballast(path)
         await asyncio.sleep(_BALLAST_INTERVAL_SECONDS)
+
+
+async def check_ballast(path: Path) -> None:
+    try:
+        await asyncio.to_thread(_update_ballast, path)
+    except OSError as error:
+        logger.debug("cannot update %s: %s", path, error)
 
 
 def _update_ballast(path: Path) -> None:

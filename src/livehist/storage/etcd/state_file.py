@@ -15,6 +15,7 @@ import msgspec
 from livehist.errors import ProtocolError
 from livehist.model.codec import check_format_version
 from livehist.storage.etcd.admission import STATE_VERSION, MemberState, Phase
+from livehist.system.checksum import compute_checksum
 from livehist.system.durable_files import (
     create_directory,
     delete_temporary_files,
@@ -41,6 +42,11 @@ class _StateRecord(msgspec.Struct):
     state: MemberState
     marker_index: int
     marker_ctime_ns: int
+    checksum: int | None = None  # Of `state`, since version 3.
+
+
+def _hash_state(state: MemberState) -> int:
+    return compute_checksum([msgspec.json.encode(state)])
 
 
 class MemberStateFile:
@@ -92,6 +98,9 @@ class MemberStateFile:
             return
         if record.state.version not in (1, 2):
             check_format_version(self._path, record.state.version, STATE_VERSION)
+        if record.checksum not in (None, _hash_state(record.state)):
+            logger.error("%s is corrupt: it does not match its checksum", self._path)
+            return
         if record.state.name != self.state.name:
             raise ProtocolError(f"{self._path} belongs to member {record.state.name}, not to {self.state.name}")
         marker_path = self._get_marker_path(record.marker_index)
@@ -111,7 +120,8 @@ class MemberStateFile:
         sync_path(marker_path)
         if is_new_marker:
             sync_path(self.data_directory)
-        write_file(self._path, [msgspec.json.encode(_StateRecord(state, marker_index, marker_path.stat().st_ctime_ns))])
+        record = _StateRecord(state, marker_index, marker_path.stat().st_ctime_ns, _hash_state(state))
+        write_file(self._path, [msgspec.json.encode(record)])
         self.state, self.is_copy, self._marker_index = state, False, marker_index
         self._write_volatile_counter()
 
