@@ -5,13 +5,17 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 
 | ID | Admitted | Outcome |
 | --- | --- | --- |
-| L1, D3 | Two disks or one site hold every copy of a derived file | [Fixed](bug-one_site_or_host_holds_both_copies.md) with several sites. A cluster with one site keeps two copies, and its guarantee keeps that exception. |
-| B4, D4 | A site's outage recomputes saved chunks | [Fixed](bug-site_outage_recomputes_saved_chunks.md). A chunk whose every copy is lost must still run again, since nothing else has its rows. |
-| L2 | A master resumes from a memory snapshot, or is rolled back by half a second without a reboot | No fix: neither its process nor its disk can show the difference. It stays among the failures that are not covered. |
-| L3 | Two masters' disks, or the sole master's, are lost | Outside the failure model. A restore no longer [deletes later derived files](bug-older_backup_deletes_later_skims.md). |
+| L1, D3, X11 | Two disks or one site hold every copy of a derived file | [Fixed](bug-one_site_or_host_holds_both_copies.md) with several sites. A cluster with one site keeps two copies, and its guarantee keeps that exception. |
+| B4, D4, X5 | A site's outage recomputes saved chunks | [Fixed](bug-site_outage_recomputes_saved_chunks.md). A chunk whose every copy is lost must still run again, since nothing else has its rows. |
+| L2, D9, X9 | A master resumes from a memory snapshot, or is rolled back by half a second without a reboot | No fix: neither its process nor its disk can show the difference. It stays among the failures that are not covered. |
+| L3, X8 | Two masters' disks, or the sole master's, are lost | Outside the failure model. A restore no longer [deletes later derived files](bug-older_backup_deletes_later_skims.md). |
 | L4 | A zeroed sector of etcd's log passes for a torn write | [Fixed](bug-zeroed_log_sector_undoes_commit.md), except in the log's last half second. |
 | L5 | A large blob has two copies for 10 s | [Fixed](bug-young_blob_corruption_loses_result.md). A sole master still does not scrub, since it has no copy to repair from. |
 | L6 | An evicted request runs again | [Fixed](bug-evicted_request_runs_again.md). A deletion by age that spans a failover still reports only the later part of its count; it deletes the right queries. |
+| X6, T1 | The last run on 490 machines recomputed saved chunks, and was not repeated | That many machines are not available. [24 workers at six sites](derived-copies.md) recomputed none under 17 faults. |
+| X10 | Restoring an external etcd discards later commits | Not a bug: it is the loss of that store. After the documented restore, earlier results are served and later derived files stay (`tests/cluster/test_external_etcd.py`). Without the masters' directories of the same time, the blobs of later queries are collected. |
+| W10 | Parts keep different types if none holds all values | [Fixed](bug-skim_parts_have_different_schemas.md): the query fails, and the earlier version stays. |
+| H16 | RDataFrame 6.38 crashes on an empty RNTuple | ROOT's fault on a valid file. An empty skim needs that file for its columns. |
 
 ## Leads
 
@@ -25,4 +29,15 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | A failed read of a table of URL indexes lets its blobs be collected | Only a cache is lost: an executor without an index parses the file. |
 | A lost index changes promoted types | [Fixed](bug-lost_index_changes_promoted_types.md) for a power loss. An index that is deleted by hand before the publication still has that effect. |
 | etcd releases with known faults are accepted | Those that can lose data [are refused](bug-accepted_etcd_release_cannot_load_records.md). Those with stale reads after a pause are not, since that would refuse Debian's. A deposed leader that such a read misleads still cannot commit, and deletes no derived file of a later term. It could serve one old view. |
-| Three masters restored from backups, NOSPACE at 8 GiB, a leftover `disk-is-current`, a removed master that still runs | Not tried. |
+| A leftover `disk-is-current` or `force-new-cluster` | [Fixed](bug-leftover_recovery_file_discards_commits.md). |
+| A lost manifest blocks every drain | [Fixed](bug-lost_manifest_blocks_drains.md). |
+| `verify_dataset` calls an intact copy changed | [Fixed](bug-copy_without_index_reported_as_changed.md). |
+| A flipped bit in `state.json` | [Fixed](bug-corrupt_member_state_is_trusted.md). |
+| A sole master cannot start on a full disk | [Fixed](bug-sole_master_cannot_start_on_full_disk.md). |
+| Concurrent copies time out together on slow links | The timeout allows for 16 copies that share 1 MB/s (`tests/unit/test_copy_timeouts.py`). On a slower link, a drain fails with that cause. No timeout at all would let one hung disk stop a query's repairs. |
+| NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
+| A removed master that still runs | `cluster init` refuses to remove a member. Not tried for a sole master that was moved. |
+| Workers do not store the cluster ID | A master and its only sub-master that both start empty serve as a new cluster. Job tags keep the workers' files. With the ID on workers, every one of them would need a manual step before an intended new start. |
+
+The tests of the retention clock and of evicted requests were run against seven mutations of those fixes. One survived: an
+interval that omits the reading before it. It has its own test now.

@@ -4,14 +4,33 @@
 - **Symptom:** If the leader is killed while a master with an empty disk is an etcd learner, no view is served until it
   returns, although two masters run.
 - **Cause:** The two voters are both needed for a quorum, and so for the learner's promotion.
-- **Status:** Open. Each option gives up safety for availability.
+- **Status:** Open. No option has been shown to be safe.
 
 | Option | Why it was rejected |
 | --- | --- |
 | Add the empty member as a voter instead of a learner | It would vote before it has caught up. |
-| Let the surviving voter force a new cluster | Before the old member's removal is committed, the survivor may lack commits that only the other two had. After it, the survivor has them all, but cannot tell a dead peer from a partitioned one, and etcd's forced start keeps the cluster's ID, so that peer could return with a diverging log. |
+| Let the surviving voter force a new cluster | Before the old member's removal is committed, the survivor may lack commits that only the other two had. For the time after it, see below. |
 | Serve views from the survivor without a quorum | Before that removal, the survivor's state may be older than a view that a client has seen. The script's later window would be safe for reads, but needs a second read path without a term, and would still commit nothing. It was not built. |
 
 In the first part of the window, two of three disks are unavailable, and no rule can serve without risking a regression.
+
+## The attempt at a fenced recovery
+
+An independent model pointed out that once the removal has committed, every commit needs both voters, A and B, so either
+could continue alone. Two prototypes ran on etcd 3.4.23, with A leading and C rejoining.
+
+| Experiment | Result |
+| --- | --- |
+| A is paused with six writes in flight, B is forced, and A resumes 0 to 2 s later | In 12 runs A acknowledged none, and exited. The feared divergence was not seen, though nothing in etcd rules it out: both logs get other entries with equal terms and indexes. |
+| B stops just after it has acknowledged C's promotion. A and C commit a write and stop. B is forced. | The confirmed write was lost in 6 of 6 runs. In each, C's `state.json` still said `learner`. |
+
+So "C is a learner" is no fence: neither survivor's phase shows whether the promotion has taken effect. A safe protocol
+would have to stop both etcd processes and compare their logs, hide B from A until A's removal is applied, and
+confirm nothing until C has a second copy. It would also need an arbiter, since a cut link looks to A and to B like the
+other's death, and only one may continue. The only candidate is C. Before it has caught up, that is the vote of an empty disk,
+and it would have to survive C's next loss of its disk. Naming one survivor in advance needs no vote, but stalls when that one fails.
+
+The gain would be small. From the removal to the promotion took 0.1 to 0.2 s in those runs, with a small database. The part
+that no protocol can serve lasts from the loss of the disk until its master runs again.
 
 - **Test:** `test_voter_and_learner_answer_without_the_other_voter`, expected to fail.
