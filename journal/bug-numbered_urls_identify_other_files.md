@@ -3,9 +3,8 @@
 - **Found by:** an independent model that tested the clients, connectors and pages.
 - **Symptom:** With `download?file=1` to `download?file=10`, file 10 got the friend of file 2, and one query's coverage
   selected other files in the next.
-- **Cause:** Names omit the parameters, and the number is the URL's sorted position in one scan.
-- **Fix:** Friends are paired by the whole URL. Event ranges with such a name are refused for unregistered files; an
-  entry list also has the content's key, which is compared. Naming the files by a hash was rejected, since stored data
-  sets and the documented names would change.
-- **Test:** `test_numbered_urls_are_paired_by_their_parameters`,
-  `test_urls_that_differ_only_in_parameters_get_distinct_names`
+- **Cause:** Names omit the parameters, and the number was the URL's sorted position in one scan.
+- **Fix:** Friends are paired by the whole URL, and the name ends with a part of the file's fingerprint. A hash of the
+  parameters would allow guesses at a secret, and would change with each renewed token.
+- **Cost:** Such files get other names, and so another sequential order, at their next scan.
+- **Test:** the last two tests of `tests/unit/test_attached_friends.py`

@@ -1,6 +1,7 @@
 """A refresh never repeats the lines of a file list that has been edited, unless it is told to."""
 
 import json
+import os
 import warnings
 
 import pytest
@@ -68,6 +69,17 @@ def test_refresh_compares_only_its_own_entry_of_a_fileset(client, tmp_path, pars
 def test_refresh_refuses_the_edited_list_of_a_friend(client, tmp_path):
     client.register_dataset("dy", "b.root", friends={"scores": "files.txt"})
     (tmp_path / "files.txt").write_text("b.root\n")
+    check_refusal(client, "files.txt")
+
+
+def test_list_is_found_after_the_working_directory_is_deleted(client, tmp_path, monkeypatch):
+    (directory := tmp_path / os.fsdecode(b"[\xfc]") / "job").mkdir(parents=True)
+    (path := directory.with_name("files.txt")).write_text("a.root\n")
+    monkeypatch.chdir(directory)
+    client.register_dataset("dy", "../files.txt")
+    monkeypatch.chdir(tmp_path)
+    directory.rmdir()
+    path.write_text("b.root\n")
     check_refusal(client, "files.txt")
 
 

@@ -1,6 +1,5 @@
 """The identity and the credentials of files at URLs, inside and outside the storage roots."""
 
-import functools
 import os
 import shutil
 
@@ -110,16 +109,12 @@ def test_urls_that_differ_only_in_parameters_get_distinct_names(server, cluster,
     write_file(server.directory / "download")
     urls, client = [f"{server.url}/download?file={index}" for index in "ab"], cluster.connect()
     client.register_dataset("numbered", urls, allow_duplicates=True)
-    expected = [f"{server.url}/download#1", f"{server.url}/download#2"]
+    name = f"{server.url}/download#{client.list_files('numbered')[0].fingerprint[:6].hex()}"
+    expected = [name, f"{name}-2"]
     assert client.submit(list_names, "numbered", chunk_size=len(VALUES)).result(timeout=120).outputs == expected
     # An earlier test's reader processes started without this server's SSL_CERT_FILE.
     monkeypatch.setattr(run, "_get_local_pool", run._get_local_pool.__wrapped__)
     assert livehist.run_local(list_names, urls, chunk_size=len(VALUES), allow_duplicates=True).outputs == expected
-    query = client.submit(list_names, "numbered", entries=[livehist.EventRange("numbered", expected[1], 0, 1)])
-    assert query.result(timeout=120).outputs == expected[1:]
-    for start_query in (client.submit, functools.partial(livehist.run_local, allow_duplicates=True)):
-        with pytest.raises(LivehistError, match="download#1, whose number may mean another URL"):
-            start_query(list_names, {"dy": urls}, entries=[livehist.EventRange("dy", expected[0], 0, 1)])
 
 
 def test_unchanged_url_is_downloaded_once_even_across_a_master_restart(server, cluster, monkeypatch):

@@ -1,5 +1,6 @@
 """The pairing of existing friend files, and the trees that ROOT would not join by entry number."""
 
+import hashlib
 from pathlib import Path
 
 import pytest
@@ -90,9 +91,19 @@ def test_run_local_pairs_files_in_their_explicit_order(tmp_path):
     assert view.outputs == [11, 22]
 
 
-def test_numbered_urls_are_paired_by_their_parameters():
-    urls = [f"https://host.invalid/download?file={number}" for number in (1, 10, 2)]
-    files = assign_public_names([FileRecord(url, "T", 1, 5, b"", (), (url,)) for url in urls])
-    main = ListedFiles([FilePattern(url, "T") for url in urls], files, [[0], [1], [2]])
+def name_downloads(numbers):
+    urls = [f"https://host.invalid/download?file={number}" for number in numbers]
+    return assign_public_names(
+        [FileRecord(url, "T", 1, 5, hashlib.sha256(url.encode()).digest(), (), (url,)) for url in urls]
+    )
+
+
+def test_urls_that_differ_only_in_parameters_are_paired_by_those():
+    files = name_downloads([1, 10, 2])
+    main = ListedFiles([FilePattern("*", "T")], files, [range(3)])
     pairs = pair_files(main, "weights", list_files("w_1 w_2 w_10"))
-    assert [file.name for file in pairs] == ["w_1", "w_10", "w_2"]
+    assert [file.name for file in pairs] == [f"w_{file.replicas[0].partition('=')[2]}" for file in files]
+
+
+def test_name_of_a_url_does_not_depend_on_the_other_urls():
+    assert set(name_downloads([8, 9])) < set(name_downloads([1, 10, 8, 9]))

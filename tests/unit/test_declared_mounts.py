@@ -1,7 +1,5 @@
 """A glob fails at the empty mount point of a file system that the machine declares."""
 
-from pathlib import Path
-
 import pytest
 
 import livehist
@@ -16,7 +14,7 @@ from tests.cluster.test_catalog import write_events
 def configuration_directory(tmp_path, monkeypatch):
     write_events(tmp_path / "store/disk1/dy/a.root", [1])
     (tmp_path / "store/disk 2").mkdir()
-    (tmp_path / "etc/systemd/system").mkdir(parents=True)
+    (tmp_path / "etc/systemd/system/local-fs.target.wants").mkdir(parents=True)
     monkeypatch.setattr(mount_table, "CONFIGURATION_DIRECTORY", tmp_path / "etc")
     return tmp_path / "etc"
 
@@ -26,13 +24,13 @@ def configuration_directory(tmp_path, monkeypatch):
     ("name", "template"),
     [
         ("fstab", "# A comment\n\n/dev/sdb\t{}/store/disk\\0402/ xfs\n"),
-        ("systemd/system/disk.mount", "[Mount]\nWhat=/dev/sdb\nWhere={}/store/disk 2\n"),
+        ("systemd/system/local-fs.target.wants/disk.mount", "[Mount]\nWhat=/dev/sdb\nWhere={}/store/disk 2\n"),
     ],
 )
 def test_unmounted_disk_fails_a_glob(tmp_path, configuration_directory, pattern, name, template):
     assert livehist.run_local(len, f"{tmp_path}/store/{pattern}").outputs == 1
     (configuration_directory / name).write_text(template.format(tmp_path))
-    with pytest.raises(livehist.RegistrationError, match=f"{name} declares for it is not mounted"):
+    with pytest.raises(livehist.RegistrationError, match=f"{name} declares for .*disk 2 is not mounted"):
         livehist.run_local(len, f"{tmp_path}/store/{pattern}")
     (tmp_path / "link").symlink_to("store/disk 2")
     with pytest.raises(ReadError, match="is not mounted"):
@@ -40,9 +38,23 @@ def test_unmounted_disk_fails_a_glob(tmp_path, configuration_directory, pattern,
     assert livehist.run_local(len, f"{tmp_path}/store/disk1/*/*.root").outputs == 1
 
 
-def test_mounted_or_commented_entry_is_no_problem(tmp_path, configuration_directory):
-    text = f"proc /proc proc defaults 0 0\n#/dev/sdb {tmp_path}/store xfs defaults\nnone {tmp_path} tmpfs defaults\n"
-    (configuration_directory / "fstab").write_text(text)
-    assert mount_table.find_unmounted_declaration("/proc") is None
-    assert mount_table.find_unmounted_declaration(f"{tmp_path}/store") is None
-    assert mount_table.find_unmounted_declaration(str(tmp_path)) == Path(configuration_directory, "fstab")
+@pytest.mark.parametrize(
+    ("lines", "is_found"),
+    [
+        (["/dev/sdb {}/disk xfs"], True),
+        (["/dev/sdb {}/link xfs"], True),
+        (["/dev/sdb {}/source xfs", "{}/source {}/disk/bound none bind"], True),
+        (["/dev/sdb {}/source xfs"], False),
+        (["{}/disk/bound {}/disk/bound none bind"], False),
+        (["/dev/sdb {}/disk xfs user,noauto 0 0"], False),
+        (["#/dev/sdb {}/disk xfs"], False),
+        (["/dev/sdb {} xfs", "/dev/sdc none swap"], False),
+    ],
+)
+def test_entries_that_apply_to_a_directory(tmp_path, configuration_directory, monkeypatch, lines, is_found):
+    for name in ("disk/bound/dy", "source/dy"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "link").symlink_to("disk")
+    monkeypatch.setattr(mount_table, "read_mount_options", lambda: {tmp_path / "disk/bound": "rw"})
+    (configuration_directory / "fstab").write_text("\n".join(lines).replace("{}", str(tmp_path)))
+    assert bool(mount_table.find_unmounted_declaration(f"{tmp_path}/disk/bound/dy")) == is_found

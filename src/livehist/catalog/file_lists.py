@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, RegistrationError
-from livehist.events.wildcards import resolve_parent_directories, translate_brackets
+from livehist.events.wildcards import resolve_parent_directories, translate_brackets, unescape_wildcards
 from livehist.file_service.patterns import is_absolute, is_explicit_path
 from livehist.model.files import FileListVersion, FilePattern, is_url
 from livehist.model.metadata import encode_metadata
@@ -110,7 +110,8 @@ def _describe_list(path: str | os.PathLike[str], name: str, content: Any) -> Fil
     """`content` is parsed, so neither a comment nor the entry of another data set changes the digest."""
     entry = content.get(name, content) if isinstance(content, Mapping) else content
     digest = hashlib.sha256(json.dumps(entry).encode()).digest()
-    return FileListVersion(str(Path(path).expanduser().absolute()), name, digest)
+    location = resolve_parent_directories(glob.escape(str(Path(path).expanduser().absolute())))
+    return FileListVersion(os.fsencode(unescape_wildcards(location)), name, digest)
 
 
 def _add_json_list(specification: DatasetSpec, name: str, source: Any, content: Any) -> DatasetSpec:
@@ -123,7 +124,7 @@ def _add_json_list(specification: DatasetSpec, name: str, source: Any, content: 
 def check_file_lists(dataset: str, versions: Iterable[FileListVersion]) -> None:
     """Raise `RegistrationError` if a list differs from its version. It may have been reused for another data set."""
     for version in versions:
-        if not os.path.exists(path := version.path):
+        if not os.path.exists(path := os.fsdecode(version.path)):
             message = f"file list {path} is not on this machine, so the refresh repeats the patterns that it had"
             warnings.warn(message, RuntimeWarning, stacklevel=3)
             continue

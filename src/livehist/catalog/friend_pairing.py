@@ -10,15 +10,14 @@ from typing import NamedTuple
 from livehist.catalog.manifests import raise_problems
 from livehist.errors import RegistrationError
 from livehist.file_service.patterns import is_literal_match
-from livehist.model.files import FilePattern, FileRecord
-from livehist.model.urls import is_numbered_url
+from livehist.model.files import FilePattern, FileRecord, is_url
 
 _TOKEN = re.compile(r"0*(\d+)|([^\W\d_]+)")  # A number without its leading zeros, or a word.
 
 
 def _get_given_name(file: FileRecord) -> str:
-    """The number in `URL#1` results from a sort, so only the whole URL is evidence."""
-    return file.replicas[0] if is_numbered_url(file.name) else file.name
+    """The hash in `URL#HASH` is no evidence, whereas the parameters that it stands for are."""
+    return file.replicas[0] if is_url(file.name) and "#" in file.name else file.name
 
 
 class ListedFiles(NamedTuple):

@@ -16,8 +16,9 @@ from livehist.model.urls import strip_credentials
 
 MAX_FILE_COUNT = 1_000_000
 MAX_REPORTED_PROBLEMS = 50
+NAME_HASH_BYTES = 6
 
-_ROOT_SUFFIX = re.compile(r"\.root(\.\d+)?(#\d+)?$")
+_ROOT_SUFFIX = re.compile(r"\.root(\.\d+)?(#[\w-]+)?$")
 
 
 def truncate_problems(problems: list[str], limit: int) -> list[str]:
@@ -143,13 +144,17 @@ def _find_duplicates(files: Sequence[FileRecord]) -> list[str]:
 
 
 def assign_public_names(files: Sequence[FileRecord]) -> list[FileRecord]:
-    """Return `files` sorted by their names without credentials. URLs that differ only in those get a number."""
+    """Return `files` sorted by their names without credentials.
+
+    URLs that differ only in those get a hash of their content, so that a name means the same file in every scan.
+    """
     names = [strip_credentials(file.name) for file in files]
     total_counts, seen_counts, renamed_files = Counter(names), Counter[str](), []
     for name, file in zip(names, files, strict=True):
         if total_counts[name] > 1:
-            seen_counts[name] += 1
-        renamed_files.append(replace(file, name=f"{name}#{seen_counts[name]}" if name in seen_counts else name))
+            name = f"{name}#{file.fingerprint[:NAME_HASH_BYTES].hex()}"
+        seen_counts[name] += 1
+        renamed_files.append(replace(file, name=name if seen_counts[name] == 1 else f"{name}-{seen_counts[name]}"))
     return sorted(renamed_files, key=lambda file: file.name)
 
 

@@ -2,7 +2,7 @@
 
 import operator
 from collections import defaultdict
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 from msgspec.structs import replace
@@ -16,7 +16,6 @@ from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, FileSelection, e
 from livehist.model.files import FileRecord, get_fingerprint
 from livehist.model.partitions import list_type_examples
 from livehist.model.queries import QueryOptions
-from livehist.model.urls import is_numbered_url
 
 FilesByDataset = dict[str, list[FileRecord]]
 
@@ -38,16 +37,6 @@ def parse_entries(entries: Iterable[Any]) -> list[FileSelection]:
     except (TypeError, ValueError) as error:
         raise InvalidRequestError(f"entries must be a view's EntryList output or EventRanges: {error}") from None
     return [FileSelection(*key, b"", encode_entries(bitmap)) for key, bitmap in entries_by_file.items()]
-
-
-def check_range_names(selections: Iterable[FileSelection], unregistered_datasets: Container[str]) -> None:
-    """A range has only a name, and each scan of unregistered files numbers its URLs anew."""
-    for dataset, name, content_key, _ in selections:
-        if not content_key and dataset in unregistered_datasets and is_numbered_url(name):
-            raise InvalidRequestError(
-                f"entries names {name}, whose number may mean another URL in each query on unregistered files; "
-                "register the data set, or use an EntryList output"
-            )
 
 
 def _join_entries(name: str, selections: Sequence[FileSelection]) -> BitMap:

@@ -29,7 +29,7 @@ from livehist.catalog.file_lists import (
 )
 from livehist.catalog.friends import add_friend_patterns
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
-from livehist.catalog.selections import check_range_names, parse_entries, parse_friend_names
+from livehist.catalog.selections import parse_entries, parse_friend_names
 from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
@@ -310,8 +310,7 @@ class Client:
         request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)
         if entries is not None:
-            check_range_names(selections := parse_entries(entries), unregistered)
-            request.entries_digest = _attach_artifact(attached, selections)
+            request.entries_digest = _attach_artifact(attached, parse_entries(entries))
         if boundaries := {key: item.chunk_boundaries for key, item in resolved.items() if item.chunk_boundaries}:
             request.boundaries_digest = _attach_artifact(attached, boundaries)
             request.options = replace(query_options, plan_version=FIXED_CHUNKS_PLAN_VERSION)

@@ -10,7 +10,6 @@ from coffea import processor
 from coffea.nanoevents import NanoAODSchema
 from coffea.processor.executor import WorkItem
 
-from livehist.catalog.selections import check_range_names, parse_entries
 from livehist.coffea.adapter import ProcessorAnalysis
 from livehist.coffea.errors import ExceptionClasses, MissingTreeError, is_caused_by, rebuild_cause
 from livehist.coffea.filesets import Fileset
@@ -198,11 +197,9 @@ class Runner:
                 iteritems_options=iteritems_options,
             )
             options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
-            if (entries := options.get("entries")) is not None:
-                check_range_names(parse_entries(entries), inputs.resolved)
             if inputs.work_items is not None:
                 if (ranges := inputs.align_chunks(inputs.work_items)) is not None:
-                    if entries is not None:
+                    if options.get("entries") is not None:
                         raise InvalidRequestError(
                             "entries cannot be combined with work items that cover only a part of their files; "
                             "pass the fileset, or all work items"

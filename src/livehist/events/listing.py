@@ -52,9 +52,10 @@ def _remove_parent_components(location: str, pattern: str) -> str:
 
 
 def _check_mount_point(empty_directory: str) -> None:
-    if declaration_path := find_unmounted_declaration(empty_directory):
+    if declaration := find_unmounted_declaration(empty_directory):
         raise ReadError(
-            f"{empty_directory} is empty because the file system that {declaration_path} declares for it is not mounted"
+            f"{empty_directory} is empty because the file system that {declaration.path} declares for "
+            f"{declaration.mount_point} is not mounted"
         )
 
 

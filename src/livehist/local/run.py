@@ -26,7 +26,6 @@ from livehist.catalog.replacement import Sources
 from livehist.catalog.selections import (
     FilesByDataset,
     attach_friends,
-    check_range_names,
     parse_entries,
     parse_friend_names,
     select_entries,
@@ -305,8 +304,7 @@ def run_local(
             datasets, files_by_dataset, friends, tree, location, pool.index_directory
         )
     if entries is not None:
-        check_range_names(selections := parse_entries(entries), files_by_dataset)
-        files_by_dataset = select_entries(files_by_dataset, selections)
+        files_by_dataset = select_entries(files_by_dataset, parse_entries(entries))
     if not isinstance(friends, Mapping) and (names := parse_friend_names(friends)):
         computed_friends = [load_friend(name, LOCAL_NAME, derived_path) for name in names]
         for dataset, dataset_files in files_by_dataset.items():

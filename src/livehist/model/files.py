@@ -118,12 +118,12 @@ class FilePattern(Struct, frozen=True, omit_defaults=True):
 
 
 class FileListVersion(Struct, frozen=True):
-    """A text file list or JSON fileset at the client's absolute `path`.
+    """A text file list or JSON fileset at the client's absolute `path`, which need not be UTF-8.
 
     `digest` covers what it stated for the data set or friend `name` at registration.
     """
 
-    path: str
+    path: bytes
     name: str
     digest: bytes
 

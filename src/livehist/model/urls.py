@@ -7,7 +7,6 @@ _USER_INFORMATION = re.compile(r"(?<=://)[^/]*@")
 # In a root:// URL, "?" is also a wildcard. Parameters have the form key=value.
 _XROOTD_PARAMETERS = re.compile(r"\?[\w.&-]+=.*", re.DOTALL)
 _PARAMETERS = re.compile(r"\?.*", re.DOTALL)
-_NUMBERED_URL = re.compile(r"\w+://.*#\d+")
 
 
 def is_http_url(location: str) -> bool:
@@ -33,11 +32,6 @@ def has_wildcards(url: str) -> bool:
 def strip_credentials(location: str) -> str:
     """Return the form of `location` for names, messages and logs. Any parameter may be a secret, so none is kept."""
     return _USER_INFORMATION.sub("", split_parameters(location)[0]) if "://" in location else location
-
-
-def is_numbered_url(name: str) -> bool:
-    """Return whether the file name ends with its position among the URLs that differ only in their credentials."""
-    return bool(_NUMBERED_URL.fullmatch(name))
 
 
 def redact_message(message: str, url: str) -> str:
