@@ -24,3 +24,5 @@
 | Bounds checks omit installed packages and `boundscheck=False` (W12) | [Fixed](bug-unchecked_numba_helper_wrong_values.md) under `livehist.jit`, also for [arguments](bug-jit_helper_argument_reads_out_of_bounds.md). Elsewhere they behave as in plain numba. |
 | Lists behave as arrays in `livehist.jit` | [Fixed](bug-jit_list_arguments_added_elementwise.md). |
 | Equality is with `run_local`, for the same chunks, libraries and processor (X18, X19) | Limits of floating-point arithmetic: a chunk's own sum is rounded, and libraries round differently. Merging adds no error. |
+| A ROOT export raises `OverflowError` for means beyond 1e154 | A TProfile stores sums of squares, which overflow. The export now raises an `OutputError` that names the output, and JSON holds it. |
+| `!(max(Muon_pt) > 20)` drops events without muons | No bug, and as in 188a457: the maximum of nothing is absent, so the condition fails, negated or not. The manual now says so, and gives the veto. |

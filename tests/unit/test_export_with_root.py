@@ -13,6 +13,7 @@ import pytest
 import uproot
 
 from livehist import Column, Max, Min, export_view
+from livehist.errors import OutputError
 from livehist.outputs.fills.patches import install_fast_fills
 from tests.unit.test_export import create_view
 
@@ -205,3 +206,24 @@ def test_hadd_keeps_an_unbounded_bin_beside_a_growing_integer_axis(tmp_path, had
     new = hist.Hist.new.Int(0, 0, growth=True).Var([0, 100, np.inf])
     merged = merge_exports(tmp_path, hadd_path, [{"x": new.Double().fill([count], [150])} for count in (2, 3)])
     assert merged["x"].values()[:, -1].sum() == 2
+
+
+@pytest.mark.parametrize(("transform", "has_underflow"), [(None, False), (None, True), (hist.axis.transform.log, True)])
+def test_descending_axis_is_exported_ascending(tmp_path, hadd_path, transform, has_underflow):
+    def fill_histogram(*limits, **options):
+        axis = hist.axis.Regular(3, *limits, transform=transform, **options)
+        return hist.Hist(hist.axis.Regular(1, 0, 1), axis).fill(0.5, [0.5, 1.5, 1.5, 7, 9, 9, 9])
+
+    outputs = {"actual": fill_histogram(8, 1, underflow=has_underflow)}
+    outputs["expected"] = fill_histogram(1, 8, overflow=has_underflow)
+    merged = merge_exports(tmp_path, hadd_path, [outputs, outputs])
+    actual, expected = merged["actual"], merged["expected"]
+    assert actual.values(flow=True).tolist() == expected.values(flow=True).tolist()
+    assert actual.axes[1].edges() == pytest.approx(expected.axes[1].edges())
+    assert actual.member("fTsumwy") == pytest.approx(expected.member("fTsumwy"))
+
+
+def test_profile_whose_squares_overflow_is_refused_by_name(tmp_path):
+    profile = hist.Hist.new.Reg(1, 0, 1).Mean().fill([0.5], sample=[1e200])
+    with pytest.raises(OutputError, match="means of profile"):
+        export_view(create_view(lambda: {"profile": profile}), tmp_path / "a.root")

@@ -12,7 +12,7 @@ from livehist.outputs.tree import Outputs
 from livehist.web.plots import PlotCatalog
 from livehist.web.protocol import Category, SliceRequest, decode_command, encode_message
 from livehist.web.slices import Slice, flatten_outputs
-from livehist.web.static_image import _draw_series
+from livehist.web.static_image import _draw_series, _draw_slice
 from livehist.web.summaries import RateEstimator
 
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"is_data": name == "muons"}) for name in ("dy", "muons")]
@@ -280,6 +280,21 @@ def test_histograms_with_undescribed_edges_share_a_plot_if_those_are_equal(stops
     value = {item.name: hist.Hist.new.Reg(30_000, 0, stop).Double() for item, stop in zip(DATASETS, stops, strict=True)}
     plots = PlotCatalog(Outputs.from_user(value, 0).describe(), DATASETS).plots_by_id.values()
     assert [plot.datasets for plot in plots] == expected
+
+
+def test_stored_image_says_that_it_omits_rows():
+    _, message = fetch_slice({"cutflow": {f"cut{index}": 1 for index in range(20)}})
+    _draw_slice(panel := Figure().add_subplot(), {"title": "cutflow"}, message | {"is_partial": False}, None, False)
+    assert panel.get_title() == "cutflow\nThe first 15 of 20 rows"
+
+
+def test_descending_axis_is_shown_ascending():
+    histogram = hist.Hist.new.Reg(2, 0, 2).Reg(2, 2, 0).Weight().fill(0.5, [0.5, 1.5], weight=[3, 4])
+    _, message = fetch_slice(histogram, ("sum", "x"))
+    (series,) = message["series"]
+    assert (message["x"]["edges"], series["values"], series["errors"]) == ([0, 1, 2], [3, 4], [3, 4])
+    _, message = fetch_slice(histogram)
+    assert (message["y"]["edges"], message["series"][0]["values"]) == ([0, 1, 2], [3, 4, 0, 0])
 
 
 def test_empty_series_do_not_count_toward_the_limit():

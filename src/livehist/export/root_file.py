@@ -11,6 +11,7 @@ import hist
 import numpy as np
 import uproot
 
+from livehist.errors import OutputError
 from livehist.export.contents import (
     METADATA_DIRECTORY,
     OVERFLOW_LABEL,
@@ -84,8 +85,13 @@ def _split_histogram(name: str, axes: Sequence[Any], bins: Any, max_axis_count: 
         yield from _split_histogram(f"{name}/{label}", other_axes, slice_bins, max_axis_count)
 
 
+def _get_direction(axis: Any) -> int:
+    """Return -1 for a descending axis, which ROOT can neither draw nor merge, and otherwise 1."""
+    return -1 if isinstance(axis, bh.axis.Regular) and axis.value(0) > axis.value(axis.size) else 1
+
+
 def _build_numeric_axis(axis: Any, max_edge: float) -> Any:
-    edges = get_edges(axis) if axis.size else [0, 1]
+    edges = get_edges(axis)[:: _get_direction(axis)] if axis.size else [0, 1]
     if isinstance(axis, bh.axis.Variable) or getattr(axis, "transform", None) is not None:
         return hist.axis.Variable(np.nan_to_num(edges, posinf=max_edge, neginf=-max_edge), label=get_axis_label(axis))
     return hist.axis.Regular(len(edges) - 1, edges[0], edges[-1], label=get_axis_label(axis))
@@ -108,9 +114,10 @@ def _build_root_histogram(axes: Sequence[Any], bins: Any, storage: Any, title: s
     starts = [int(not axis.traits.underflow) for axis in axes]
     region = tuple(slice(start, start + extent) for start, extent in zip(starts, bins.shape, strict=True))
     root_bins = np.asarray(histogram.view(flow=True))
-    root_bins[region] = bins
+    directions = tuple(slice(None, None, _get_direction(axis)) for axis in axes)
+    root_bins[directions][region] = bins
     model = uproot.to_writable(histogram)
-    _set_members(model, compute_statistics(root_bins, list(map(list_coordinates, axes))))
+    _set_members(model, compute_statistics(root_bins[directions], list(map(list_coordinates, axes))))
     if len(axes) == 1 and isinstance(storage, bh.storage.Weight) and np.isnan(root_bins["variance"]).any():
         _set_members(model, {"fOption": _NO_ERRORS})
     for axis, member in zip(axes, ("fXaxis", "fYaxis", "fZaxis"), strict=False):
@@ -142,7 +149,10 @@ def _write_histogram(file: Any, name: str, histogram: Any, title_suffix: str) ->
         bins["value"], bins["variance"] = values, np.where(values, np.nan, 0.0)
     title = f"{getattr(histogram, 'label', '') or getattr(histogram, 'name', '') or name}{title_suffix}"
     for slice_name, slice_axes, slice_bins in _split_histogram(name, axes, bins, 1 if is_profile else 3):
-        model = _build_root_histogram(slice_axes, slice_bins, storage, title)
+        try:
+            model = _build_root_histogram(slice_axes, slice_bins, storage, title)
+        except OverflowError:
+            raise OutputError(f"a TProfile cannot hold the squares of the means of {name}; export to JSON") from None
         if is_profile and lacks_variances(histogram):
             _discard_profile_errors(model)
         file[slice_name] = model

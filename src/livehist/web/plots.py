@@ -74,7 +74,7 @@ def list_categories(axis: Mapping[str, Any]) -> list[str] | None:
 
 def _is_geometric(edges: Sequence[float] | None) -> bool:
     """Return whether the bins have equal widths on a log scale, but not on a linear one."""
-    if edges is None or len(edges) < 3 or edges[0] <= 0:
+    if edges is None or len(edges) < 3 or min(edges) <= 0:
         return False
     widths, log_widths = np.diff(edges), np.diff(np.log(edges))
     return bool(np.ptp(log_widths) < 1e-6 * log_widths[0] and np.ptp(widths) > 1e-6 * widths[0])

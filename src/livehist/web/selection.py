@@ -29,6 +29,11 @@ class Contents(NamedTuple):
     is_nominal: NDArray[Any]
     is_absent: NDArray[Any]
 
+    def reverse_bins(self, dimension: int) -> "Contents":
+        values, is_absent = np.flip(self.values, dimension), np.flip(self.is_absent, dimension)
+        errors = None if self.errors is None else np.flip(self.errors, dimension)
+        return self._replace(values=values, errors=errors, is_absent=is_absent)
+
 
 class MemberSelection:
     """`selection` is None if the member lacks a selected category, so that it contributes nothing.

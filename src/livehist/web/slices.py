@@ -123,6 +123,10 @@ class Slice:
             if axes[role].categories is None:
                 axes[role] = replace(axes[role], edges=first.get_edges(outputs[first.member.path], index))
         contents = [part.compute_contents(outputs.get(part.member.path)) for part in self._parts]
+        for dimension, role in enumerate(("x", "y"), start=1):
+            if role in axes and (edges := axes[role].edges) and edges[0] > edges[-1]:  # Charts need ascending edges.
+                axes[role] = replace(axes[role], edges=edges[::-1])
+                contents = [item.reverse_bins(dimension) for item in contents]
         if "y" in axes:
             with np.errstate(all="ignore"):
                 values, flow = sum(item.values for item in contents), sum(item.flow for item in contents)

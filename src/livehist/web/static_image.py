@@ -12,7 +12,7 @@ from livehist.export.png_file import escape_text, format_axis
 MAX_PANEL_COUNT = 24
 COLUMN_COUNT = 2
 MAX_LEGEND_LENGTH = 12
-MAX_TABLE_ROW_COUNT = 16
+MAX_TABLE_ROW_COUNT = 15
 UNFINISHED_WARNING = '\nNot the final result. To update this image, run livehist.show(client.get_query("{id}"))'
 
 Message = dict[str, Any]
@@ -89,13 +89,15 @@ def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message |
     request = contents["request"]
     if any(isinstance(value, str) for series in contents.get("series", ()) for value in series["values"]):
         note += "\nNaN and infinite bins are not drawn"
+    if (row_count := len(contents.get("rows", ()))) > MAX_TABLE_ROW_COUNT:
+        note += f"\nThe first {MAX_TABLE_ROW_COUNT} of {row_count} rows"
     selected = [request["dataset"], *(role["category"] for role in request["roles"] if isinstance(role, dict))]
     panel.set_title(escape_text(", ".join(filter(None, [plot["title"], *selected])) + note), fontsize="medium")
     parts = [part.get("scaled", part) for part in parts]
     if "rows" in contents:
         columns = [["", *contents["rows"]], *([part["label"], *part["texts"]] for part in parts)]
         rows = [list(map(escape_text, row)) for row in zip(*columns, strict=True)]
-        panel.table(rows[:MAX_TABLE_ROW_COUNT], loc="upper center", edges="horizontal")
+        panel.table(rows[: 1 + MAX_TABLE_ROW_COUNT], loc="upper center", edges="horizontal")
         panel.set_axis_off()
     elif "y" in contents:
         edges = [_format_axis(panel.xaxis, contents["x"]), _format_axis(panel.yaxis, contents["y"])]
