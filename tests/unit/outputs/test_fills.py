@@ -314,3 +314,11 @@ def test_converted_histogram_shares_its_bins_after_growth(histogram_class, bin_c
 
     with install_fast_fills():
         assert fill_both() == [[1, 2, 3]] * 2
+
+
+def test_output_has_the_categories_that_a_histogram_with_its_bins_added():
+    original = hist.Hist.new.StrCat([], growth=True).Reg(2, 0, 1).Double().fill("a", [0.2])
+    hist.Hist(original).fill("b", [0.7, 0.7])
+    (accumulator := OutputAccumulator()).add_user(original, 0)
+    result = accumulator.finish_outputs().to_user()
+    assert (list(result.axes[0]), result.values().tolist()) == (["a", "b"], [[1, 0], [0, 2]])

@@ -202,6 +202,8 @@ def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
         raise OutputError(f"the storage {histogram.storage_type.__name__} is not one of {', '.join(STORAGE_BY_NAME)}")
     field_count, contents = STORAGE_BY_NAME[storage_name]
     axes = tuple(map(_convert_axis, histogram.axes))
+    if any(axis.growth for axis in axes):  # `axes` is outdated if a histogram that shares the bins has been filled.
+        histogram.axes = histogram._generate_axes_()
     row_length = field_count * math.prod([axis.extent for axis in axes if not axis.growth])
     check_size(8 * max(field_count * math.prod([axis.extent for axis in histogram.axes]), row_length))
     attributes = vars(histogram).copy()
