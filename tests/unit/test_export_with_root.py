@@ -227,3 +227,12 @@ def test_profile_whose_squares_overflow_is_refused_by_name(tmp_path):
     profile = hist.Hist.new.Reg(1, 0, 1).Mean().fill([0.5], sample=[1e200])
     with pytest.raises(OutputError, match="means of profile"):
         export_view(create_view(lambda: {"profile": profile}), tmp_path / "a.root")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="journal/bug-hadd_refuses_rntuple_names.md"
+)
+@pytest.mark.parametrize(("name", "field"), [("signal region", "pt"), ("muons", "Muon.PT")])
+def test_hadd_merges_an_rntuple_with_a_dot_or_space_in_a_name(tmp_path, hadd_path, name, field):
+    outputs = {name: Column(ak.Array([[{field: 1.5}]])), "count": 1}
+    assert merge_exports(tmp_path, hadd_path, [outputs, outputs])["count"].values().item() == 2
