@@ -70,7 +70,8 @@ def initialize_cluster(
         directory.load_secret("admin_token"), hidden_paths
     )
     _check_masters(directory, topology, previous_configs, generated_configs)
-    configs = [_apply_edits(directory, config) for config in generated_configs]
+    previous_names = _map_moved_masters(directory, previous_configs, generated_configs)
+    configs = [_apply_edits(directory, item, previous_names.get(item.name, item.name)) for item in generated_configs]
     configs = _hide_edited_paths(configs, generated_configs)
     _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
     obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
@@ -90,33 +91,44 @@ def _find_current_or_removed(path: Path) -> Path | None:
     return next(filter(Path.exists, (path, path.with_suffix(".removed"))), None)
 
 
-def _apply_edits(directory: ConfigDirectory, generated: NodeConfig) -> NodeConfig:
-    """A node that returns to the topology has the edits from before its removal."""
-    previous_path = _find_current_or_removed(directory.get_generated_path(generated.name))
-    if (path := _find_current_or_removed(directory.path / "nodes" / generated.name / "node.toml")) is None:
+def _apply_edits(directory: ConfigDirectory, generated: NodeConfig, name: str) -> NodeConfig:
+    """Keep the edits of the node `name`. A node that returns to the topology has the edits from before its removal."""
+    previous_path = _find_current_or_removed(directory.get_generated_path(name))
+    if (path := _find_current_or_removed(directory.path / "nodes" / name / "node.toml")) is None:
         if previous_path is not None:
-            logger.warning(
-                "nodes/%s/node.toml was absent; repeat any edits that its installed copy has", generated.name
-            )
+            logger.warning("nodes/%s/node.toml was absent; repeat any edits that its installed copy has", name)
         return generated
     previous = decode_config(previous_path) if previous_path else None
     return merge_edited_settings(path, decode_config(path), previous, generated)
 
 
 def _hide_edited_paths(configs: list[NodeConfig], generated_configs: list[NodeConfig]) -> list[NodeConfig]:
-    """Hide each private path that an edit has moved from every node, since hosts may share a file system."""
-    paths = [
-        path if path.startswith("~") else os.path.join("..", config.name, path)
+    """Hide each private path that an edit has moved from the nodes of its host.
+
+    Other hosts may share its file system, or use that path otherwise. They hide it if it has the node's name.
+    """
+    edits = [
+        (config, path if path.startswith("~") else os.path.join("..", generated.name, path), config.name in path)
         for config, generated in zip(configs, generated_configs, strict=True)
         for path in config.list_private_paths()
         if path not in generated.list_private_paths()
     ]
-    return [
-        msgspec.structs.replace(config, hidden_paths=list(dict.fromkeys([*config.hidden_paths, *paths])))
-        if isinstance(config, SiteNodeConfig)
-        else config
-        for config in configs
-    ]
+
+    def hide_paths(config: SiteNodeConfig) -> NodeConfig:
+        host = split_address(config.address)[0]
+        paths = [path for owner, path, is_unique in edits if is_unique or split_address(owner.address)[0] == host]
+        return msgspec.structs.replace(config, hidden_paths=list(dict.fromkeys([*config.hidden_paths, *paths])))
+
+    return [hide_paths(config) if isinstance(config, SiteNodeConfig) else config for config in configs]
+
+
+def _map_moved_masters(
+    directory: ConfigDirectory, previous_configs: list[NodeConfig], configs: list[NodeConfig]
+) -> dict[str, str]:
+    """Return the previous name of each master that has moved to another host, if its edits can be told."""
+    old, new = ({c.name for c in items if isinstance(c, MasterConfig)} for items in (previous_configs, configs))
+    pairs = zip(sorted(new - old), sorted(old - new), strict=False)
+    return {name: previous for name, previous in pairs if directory.get_generated_path(previous).exists()}
 
 
 def _check_masters(
@@ -130,6 +142,11 @@ def _check_masters(
         raise InvalidRequestError(
             f"the topology would replace the masters {old} by {new}, which lack the cluster's state. Keep base_port, "
             f"and list the current hosts in masters. Without any state, delete {directory.path}"
+        )
+    if len(masters) < len(previous):
+        raise InvalidRequestError(
+            f"the topology has {len(masters)} of {len(previous)} masters, but each may lack results that the others "
+            f"store. Without any state, delete {directory.path}"
         )
 
 
