@@ -6,11 +6,11 @@
 
 **Cause.** Every chunk is a first call.
 
-**Fix.** It is refused. If a chunk draws numbers and changes state, its first half runs as a first call with several seeds, and later calls
-follow on both halves. An entry is refused if it depends on that seed, no later call modifies it, and a later output depends on the seed
-too. A stored generator, a memo of each chunk and an accumulator are modified later. A running maximum survives a probe by chance, so an
-entry must survive 16.
+**Fix.** It is refused. If a chunk draws numbers and changes state, a half of it runs as a first call with several seeds, and later calls
+follow on both halves. An entry is refused if it depends on that seed, no later call modifies it, and exchanging it for that of another
+seed changes a later output. A stored generator, a memo of each chunk and an accumulator are modified later. A running maximum survives a
+probe by chance, so an entry must survive 15. Only an executor's first such chunk of each data set is probed.
 
-**Cost.** Four to eight calls on halves of one chunk, and a repetition of it, per executor and data set, for an analysis that does both.
+**Cost.** Two to four calls on halves of one chunk, and a repetition of it, per executor and data set, for an analysis that does both.
 
 **Test.** tests/unit/test_stored_random_numbers.py.

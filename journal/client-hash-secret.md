@@ -18,11 +18,12 @@ The client reads `_Py_HashSecret`. A new interpreter draws its secret before any
 calls, overwrites the secret once it is no longer zero, and detaches. That takes 0.1 to 0.3 s. It worked with Python 3.11, 3.12 and 3.13,
 linked statically and dynamically. The executor compares the secret afterwards, so a kernel that forbids tracing causes a refusal.
 
-Only an executor that finds a difference asks for such a template, as does one whose modules hold a set of strings that the code may
+Only an executor that finds a difference asks for such a template, as does one whose variables hold a set of strings that the code may
 iterate. The secret is not among the digests of the code, so a rerun keeps its version and its compiled functions.
 
-A pickled set needs more than the secret, since its order also depends on its history. It arrives as a subclass that iterates in the
-client's order, if a plain set would not.
+A pickled set needs more than the secret, since its order also depends on its history. The executor searches an order of insertion that
+gives the client's. That succeeded for all of 52,500 sets of 3 to 12 strings, and for 99% of those of 18 to 70. Any other set arrives as a
+subclass that iterates in the client's order. A module's set whose members hash by address is pickled for that reason.
 
 **Wrong guess.** That the tracer could write through `/proc/PID/mem`. An environment's template has a read-only `/proc`, so every
 query with requirements and a difference was refused.

@@ -34,6 +34,12 @@ def test_thread_local_object_and_context_variable_have_the_values_of_the_client(
     assert run_with_change(project, source, expression, change) == ([20] * 3, [20] * 3)
 
 
+@pytest.mark.parametrize("initialization", ["", "LOCAL.lock = None"])
+def test_thread_local_resource_of_a_trial_call_is_not_a_change(project, initialization):
+    source = f"LOCAL = threading.local()\n{initialization}\ndef get_lock(): LOCAL.lock = threading.Lock(); return 20"
+    assert run_with_change(project, source, "get_lock()", "get_lock()") == ([20] * 3, [20] * 3)
+
+
 def test_change_to_a_subclass_of_a_thread_local_object_is_refused(project):
     with pytest.raises(InvalidRequestError, match="LOCAL differs"):
         run_with_change(project, "class Local(threading.local): cut = 1\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = 2")

@@ -1,11 +1,14 @@
 """A set that is pickled with the analysis iterates in the client's order, and is otherwise an ordinary set."""
 
 import os
+import random
 import subprocess
 import sys
 
 import pytest
 
+from livehist.errors import QueryFailedError
+from livehist.model.ordered_sets import build_ordered_set
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 SETS = [
@@ -13,6 +16,7 @@ SETS = [
     "frozenset('abcdefghijklmnopqrstuvwxyz')",
     "{316000, 317080, 319456, 320008, 321000}",
     "{(name, 1) for name in 'abcdefghijklmnopqrstuvwxyz'}",
+    "{(name, None) for name in 'abcdefghijklmnopqrstuvwxyz'}",
 ]
 
 
@@ -55,16 +59,77 @@ def test_set_of_a_cell_can_be_used_and_returned(project, members, expression):
     assert set(outputs) == set(expected)
 
 
-def test_set_of_a_cell_is_restored_after_a_chunk_modifies_it(project):
+@pytest.mark.parametrize("members", [SETS[0], SETS[4]])
+def test_set_of_a_cell_is_restored_after_a_chunk_modifies_it(project, members):
     analysis = project.load_cell(f"""
-        NAMES = {SETS[0]}
+        NAMES = {members}
         def process(events):
             names = list(NAMES)
-            NAMES.discard("a"), NAMES.add("added")
-            return ["".join(names), "".join(NAMES)]
+            NAMES.discard(names[0]), NAMES.add("0")
+            return [repr((names, sorted(map(str, NAMES))))]
     """)
-    text = "".join(analysis.__globals__["NAMES"])
-    assert project.compute_outputs(analysis) == [text, text.replace("a", "") + "added"] * 3
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize("member", ["Pair(name, 1)", "Flag[name]", "Frozen(name)", "(name, None)", "(name, Tag())"])
+def test_set_of_objects_can_be_paired_with_a_list_from_it(project, load, member):
+    analysis = getattr(project, load)(f"""
+        import collections, dataclasses, enum
+        LETTERS = "abcdefghijklmnop"
+        Pair, Flag = collections.namedtuple("Pair", "name value"), enum.Enum("Flag", list(LETTERS))
+        @dataclasses.dataclass(frozen=True)
+        class Frozen: name: str
+        class Tag: pass
+        def get_name(member): return member[0] if isinstance(member, tuple) else member.name
+        MEMBERS = frozenset({member} for name in LETTERS)
+        NAMES = [get_name(member) for member in MEMBERS]
+        def process(events): return ["".join(map(get_name, MEMBERS)), "".join(NAMES)]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+def test_nested_set_that_hashes_by_address_is_not_paired_with_a_list_in_another_order(project):
+    analysis = project.load_module(f"""
+        CONFIG = {{"members": {SETS[4]}}}
+        ORDER = list(CONFIG["members"])
+        def process(events): return [list(CONFIG["members"]) == ORDER]
+    """)
+    try:
+        outcome = project.compute_outputs(analysis)
+    except QueryFailedError as error:
+        outcome = "set in analysis.CONFIG" in str(error)
+    assert outcome in ([True] * 3, True)
+
+
+def test_member_of_a_set_may_refer_to_that_set(project):
+    analysis = project.load_cell("""
+        import enum
+        class Flag(enum.Enum):
+            A, B, C = range(3)
+            def is_used(self): return self in USED
+        USED = {Flag.A, Flag.B}
+        def process(events): return [len(USED), *(item.is_used() for item in Flag)]
+    """)
+    assert project.compute_outputs(analysis) == [2, True, True, False] * 3
+
+
+def test_small_set_of_strings_is_a_plain_set_and_its_differences_have_the_order_of_the_client(project):
+    analysis = project.load_cell("""
+        NAMES = set("abcdefgh")
+        def process(events): return [type(NAMES) is set, "".join(NAMES - {"a"})]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 4, 6, 10, 12])
+def test_plain_set_is_found_for_the_order_of_any_usual_one(member_count):
+    generator = random.Random(member_count)
+    for _ in range(50):
+        members = [generator.getrandbits(60) for _ in range(member_count)]
+        for original in (set(members), frozenset(members), set(frozenset(members)), {*members[::2]} | {*members[1::2]}):
+            copy = build_ordered_set(type(original), list(original))
+            assert (type(copy), list(copy)) == (type(original), list(original))
 
 
 def test_set_of_a_cell_can_be_an_argument_of_a_numba_function(project):

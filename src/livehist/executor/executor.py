@@ -43,7 +43,7 @@ from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.seed_guard import SeedGuard
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
-from livehist.executor.stored_numbers import Calls, StoredNumberGuard
+from livehist.executor.stored_numbers import RunRange, StoredNumberGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
@@ -73,11 +73,6 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
         "entrystart": chunk.start,
         "entrystop": chunk.stop,
     }
-
-
-def _split_in_halves(part: Chunk) -> list[Chunk]:
-    bounds = itertools.pairwise([part.start, (part.start + part.stop) // 2, part.stop])
-    return [msgspec.structs.replace(part, start=start, stop=stop) for start, stop in bounds]
 
 
 def _repeat_call(run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
@@ -287,6 +282,7 @@ class Executor:
         def run_chunk() -> Any:
             nonlocal columns
             if next(call_indexes):  # The previous call may have modified its columns in place.
+                self._status.repetition_count += 1
                 opened_part.close()
                 columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             events = columns.build_events(_build_metadata(job, part))
@@ -294,12 +290,16 @@ class Executor:
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def iter_half_calls() -> Iterator[Callable[[], Any]]:
-            for half in _split_in_halves(part):
+            for start, stop in itertools.pairwise([part.start, (part.start + part.stop) // 2, part.stop]):
+                half = msgspec.structs.replace(part, start=start, stop=stop)
+                self._status.repetition_count += 1
                 yield functools.partial(self._analyze_part, spec, position, usage, None, half, call_unmonitored)
 
-        def continue_analysis(half: Chunk) -> Any:
-            with self._open_part(spec, position, half, usage) as half_columns:
-                return self._loader.analysis(half_columns.build_events(_build_metadata(job, half)))
+        def run_range(start: int, stop: int) -> Any:
+            self._status.repetition_count += 1
+            subrange = msgspec.structs.replace(part, start=start, stop=stop)
+            with self._open_part(spec, position, subrange, usage) as range_columns:
+                return self._loader.analysis(range_columns.build_events(_build_metadata(job, subrange)))
 
         def record_startup(seconds: float) -> None:
             usage.startup_seconds += seconds
@@ -313,8 +313,7 @@ class Executor:
             with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
                 if channel is None:
                     return run_chunk()
-                continued_calls = [functools.partial(continue_analysis, half) for half in _split_in_halves(part)]
-                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls, continued_calls)
+                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
@@ -330,17 +329,16 @@ class Executor:
         run_chunk: Callable[[], Any],
         reset_state: Callable[[], None],
         iter_half_calls: Callable[[], Iterator[Callable[[], Any]]],
-        continued_calls: Calls,
+        run_range: RunRange,
     ) -> Any:
         """Return the outputs of a call from the initial state, after the checks that may repeat it."""
-        self._number_guard.start_chunk(part.dataset)
         value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
         needs_repetition = self._loader.has_used_stale_code()
         if part.stop - part.start > 1:
             needs_repetition |= self._seed_guard.check_seeds(part.dataset, run_chunk, iter_half_calls())
         if needs_repetition:
             value = _repeat_call(run_chunk, reset_state)
-        if part.stop - part.start > 1 and self._number_guard.check_numbers(continued_calls):
+        if part.stop - part.start > 1 and self._number_guard.check_numbers(part, run_range):
             value = _repeat_call(run_chunk, reset_state)
         return self._state_guard.check_lazy_variables(part.dataset, run_chunk, reset_state, value)
 

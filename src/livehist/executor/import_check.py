@@ -133,6 +133,8 @@ class ImportCheck:
             client_values = {}
         unchecked += [variable for variable in differences if variable not in client_values]
         has_changes = self._replace_values({key: client_values[key] for key in differences if key in client_values})
+        if has_changes and (name := self._expected.unordered_set) is not None:
+            raise self.build_refusal(f"the order of a set in {name}", "replace it by a list")
         if has_changes:
             self._check_links(differences)
         for variable in unchecked:

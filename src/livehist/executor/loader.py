@@ -108,6 +108,16 @@ class AnalysisLoader:
         self.snapshot.restore_state(())
         self._start_streams()
 
+    def has_drawn_numbers(self) -> bool:
+        """Return whether the last call has drawn random numbers, and start the streams again."""
+        changed_records, end_states = self._changed_records, self._dump_streams()
+        self.reset_streams()
+        self._changed_records = changed_records
+        return end_states != self._dump_streams()
+
+    def _dump_streams(self) -> bytes:
+        return pickle.dumps([get_global_state(), self.snapshot.read_generator_states()])
+
     def has_used_stale_code(self) -> bool:
         """Return whether the last call may have run numba code with the globals of an earlier one.
 

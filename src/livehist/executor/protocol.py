@@ -215,5 +215,6 @@ class SharedStatus(ctypes.Structure):
         ("chunk_limit", ctypes.c_int64),  # Written by the daemon: the run ends after this many chunks.
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
+        ("repetition_count", ctypes.c_int64),  # Written by the executor: its further calls for checks of the analysis.
         ("needs_hash_secret", ctypes.c_int64),  # Written by the executor: its results are void without the client's.
     )

@@ -3,107 +3,165 @@
 A single process draws them once. Every chunk is a first call, and would draw its own.
 """
 
-import pickle
-from collections.abc import Callable, Sequence
-from typing import Any
+import functools
+import operator
+from collections.abc import Callable, Collection, Iterator, Mapping
+from types import SimpleNamespace
+from typing import Any, NamedTuple
 
 from livehist.executor.failures import AnalysisRefusedError
-from livehist.executor.global_generators import get_global_state
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.prefilled_state import ALL_ENTRIES, compute_leaf_digests, describe_entry
+from livehist.executor.snapshot import Snapshot
 from livehist.executor.splitting import discard_printed_text
-from livehist.executor.state_records import MappingRecord, list_changed_keys
+from livehist.executor.state_records import MappingRecord, Record, list_changed_keys
+from livehist.model.chunks import Chunk
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.value_digests import compute_digest
 
 # The running maximum of random numbers survives the later calls of one probe with a probability of at most a half.
-_PROBE_SEEDS = [bytes([index]) * 16 for index in range(1, 17)]
+_FIRST_SEED, _OTHER_SEED, *_FURTHER_SEEDS = (bytes([index]) * 16 for index in range(1, 17))
 _LATER_SEED = b"a later chunk..."
+_MAX_DEPTH, _MAX_ITEM_COUNT = 6, 64  # A deeper or larger dict is one value.
 
-# By the index of a record, which loading the analysis again keeps, and by key.
-_Digests = dict[tuple[int, Any], bytes]
-Calls = Sequence[Callable[[], Any]]
+# The index of a record, which loading the analysis again keeps, and the keys that lead from it to a value.
+_Path = tuple[Any, ...]
+RunRange = Callable[[int, int], Any]
+
+
+class _Entry(NamedTuple):
+    """`digest` covers the length of the holder: a dict that gains keys is a memo of each chunk's numbers."""
+
+    value: Any
+    digest: bytes
+    set_value: Callable[[Any], object]
+
+
+def _write_item(record: Record, key: Any, value: Any) -> None:
+    record.write_contents(value if key is ALL_ENTRIES else record.read_contents() | {key: value})
+
+
+def _iter_entries(
+    path: _Path, value: Any, holder_length: int, set_value: Callable[[Any], object], snapshot: Snapshot
+) -> Iterator[tuple[_Path, _Entry]]:
+    """Split a new dict, or a new instance of the user's class, whose other items later calls may modify."""
+    items = value if isinstance(value, dict) else vars(value) if _is_user_instance(value, snapshot) else None
+    if not items or len(items) > _MAX_ITEM_COUNT or len(path) > _MAX_DEPTH or value in snapshot:
+        yield path, _Entry(value, compute_digest([holder_length, value], (), GENERATOR_TYPES), set_value)
+        return
+    for key, item in list(items.items()):
+        set_item = functools.partial(operator.setitem, items, key)
+        yield from _iter_entries((*path, key), item, len(items), set_item, snapshot)
+
+
+def _is_user_instance(value: Any, snapshot: Snapshot) -> bool:
+    is_own_class = snapshot.has_saved(type(value)) or type(value) is SimpleNamespace
+    return is_own_class and not isinstance(value, type) and hasattr(value, "__dict__")
+
+
+class _Probe:
+    """Calls on parts of `chunk`. The first is on the half in which the analysis draws numbers."""
+
+    def __init__(self, loader: AnalysisLoader, chunk: Chunk, run_range: RunRange) -> None:
+        self._loader, self._run_range = loader, run_range
+        middle = (chunk.start + chunk.stop) // 2
+        self._half, self._other_half = (chunk.start, middle), (middle, chunk.stop)
+        self._overlap = chunk.start + 1, chunk.stop
+        self._other_entries = self._run_first_call(_OTHER_SEED)
+        if not (self._other_entries and loader.has_drawn_numbers()):
+            self._half, self._other_half, self._overlap = self._other_half, self._half, (chunk.start, chunk.stop)
+            self._other_entries = self._run_first_call(_OTHER_SEED)
+
+    def find_stored_numbers(self) -> _Path | None:
+        """Return an entry that depends on the first call's seed, that later calls use, and that none modifies."""
+        first, other = self._run_first_call(_FIRST_SEED), self._other_entries
+        paths = [path for path in first if path in other and first[path].digest != other[path].digest]
+        if not (paths := self._select_constants(first, paths)):
+            return None
+        repeated = self._run_first_call(_FIRST_SEED)
+        paths = [path for path in paths if path in repeated and repeated[path].digest == first[path].digest]
+        if not paths or not self._affects_outputs({path: other[path].value for path in paths}):
+            return None
+        for seed in _FURTHER_SEEDS:
+            if not (paths := self._select_constants(self._run_first_call(seed), paths)):
+                return None
+        return paths[0]
+
+    def _run_first_call(self, seed: bytes) -> dict[_Path, _Entry]:
+        self._loader.reset_state(seed)
+        self._run_range(*self._half)
+        return self._read_entries()
+
+    def _run_later_call(self, bounds: tuple[int, int]) -> Any:
+        self._loader.reset_streams(_LATER_SEED)
+        return self._run_range(*bounds)
+
+    def _select_constants(self, entries: Mapping[_Path, _Entry], paths: Collection[_Path]) -> list[_Path]:
+        """Return those of `paths` whose `entries` no later call modifies."""
+        constants = [path for path in paths if path in entries]
+        for bounds in (self._half, self._other_half):
+            if constants:
+                self._run_later_call(bounds)
+                later = self._read_entries()
+                constants = [path for path in constants if path in later and later[path].digest == entries[path].digest]
+        return constants
+
+    def _affects_outputs(self, values: Mapping[_Path, Any]) -> bool:
+        """The other half may have no selected event. The same events would also find a memo by event number."""
+        has_names = all(isinstance(key, str) or key is ALL_ENTRIES for path in values for key in path[1:])
+        for bounds in (self._other_half, self._overlap) if has_names else (self._other_half,):
+            expected, repeated, probed = (self._compute_later_digests(bounds, items) for items in ({}, {}, values))
+            if any(repeated.get(path) == digest != probed.get(path) for path, digest in expected.items()):
+                return True
+        return False
+
+    def _compute_later_digests(self, bounds: tuple[int, int], values: Mapping[_Path, Any]) -> dict[Any, bytes]:
+        entries = self._run_first_call(_FIRST_SEED)
+        for path, value in values.items():
+            entries[path].set_value(value)
+        return compute_leaf_digests(self._run_later_call(bounds))
+
+    def _read_entries(self) -> dict[_Path, _Entry]:
+        snapshot, entries = self._loader.snapshot, dict[_Path, _Entry]()
+        changes = snapshot.read_changes()
+        for index, record in enumerate(snapshot.origins):
+            if record in changes:
+                is_mapping = isinstance(record, MappingRecord)
+                contents = changes[record] if is_mapping else {ALL_ENTRIES: changes[record]}
+                for key in list_changed_keys(record.saved, contents) if is_mapping else contents:
+                    set_value = functools.partial(_write_item, record, key)
+                    entries.update(_iter_entries((index, key), contents.get(key), len(contents), set_value, snapshot))
+        return entries
 
 
 class StoredNumberGuard:
     def __init__(self, loader: AnalysisLoader) -> None:
         self._loader = loader
         self._checked_datasets: set[str] = set()
-        self._start_streams = b""
 
-    def start_chunk(self, dataset: str) -> None:
-        self._start_streams = b"" if dataset in self._checked_datasets else self._dump_streams()
-        self._checked_datasets.add(dataset)
-
-    def check_numbers(self, half_calls: Calls) -> bool:
+    def check_numbers(self, chunk: Chunk, run_range: RunRange) -> bool:
         """Check the call that has just ended. Return whether that took further calls, which modify its outputs.
 
-        `half_calls` run the analysis on the halves of the chunk, and keep its state.
+        `run_range` runs the analysis on a range of entries, and keeps its state.
         """
-        if not (self._start_streams and self._loader.list_changed_records()):
+        loader = self._loader
+        if chunk.dataset in self._checked_datasets or not (
+            loader.list_changed_records() and loader.has_drawn_numbers()
+        ):
             return False
-        if self._start_streams == self._dump_streams():
-            return False
+        self._checked_datasets.add(chunk.dataset)
         try:
-            with discard_printed_text(), self._loader.input_guard.forget_refusals():
-                entry = self._find_stored_numbers(half_calls)
+            with discard_printed_text(), loader.input_guard.forget_refusals():
+                path = _Probe(loader, chunk, run_range).find_stored_numbers()
         except MemoryError:
             raise
         except Exception:  # The analysis may require more events, or its initial state.
             return True
-        if entry is not None:
-            name = describe_entry(list(self._loader.snapshot.origins)[entry[0]], entry[1], self._loader.snapshot)
+        if path is not None:
+            name = describe_entry(list(loader.snapshot.origins)[path[0]], path[1], loader.snapshot)
             raise AnalysisRefusedError(
                 f"its first call stores random numbers in {name}, and later calls use them. Every chunk is a first "
                 "call, so each would get other numbers. Draw them in the constructor, at the top level or in a "
                 "functools.cache function."
             )
         return True
-
-    def _find_stored_numbers(self, half_calls: Calls) -> tuple[int, Any] | None:
-        """Return an entry that no later call modifies, and that has a reproducible effect of the first call's seed."""
-        digests, outputs = self._run_probe(_PROBE_SEEDS[0], half_calls)
-        entries, changed_paths = dict.fromkeys(digests), set[Any]()
-        for index, seed in enumerate(_PROBE_SEEDS[1:]):
-            if not entries:
-                return None
-            other_digests, other_outputs = self._run_probe(seed, half_calls)
-            entries = {entry: None for entry in entries if entry in other_digests}
-            if index == 0:
-                entries = {entry: None for entry in entries if other_digests[entry] != digests[entry]}
-                if not (changed_paths := {path for path, item in outputs.items() if other_outputs.get(path) != item}):
-                    return None
-        repeated_digests, repeated_outputs = self._run_probe(_PROBE_SEEDS[0], half_calls)
-        if all(repeated_outputs.get(path) != outputs[path] for path in changed_paths):
-            return None
-        return next((entry for entry in entries if repeated_digests.get(entry) == digests[entry]), None)
-
-    def _run_probe(self, seed: bytes, half_calls: Calls) -> tuple[_Digests, dict[Any, bytes]]:
-        """Return what a first call with `seed` stores for good, and the outputs of a later call on other events."""
-        self._loader.reset_state(seed)
-        half_calls[0]()
-        kept, outputs = self._compute_digests(), None
-        for later_seed, call in ((seed, half_calls[0]), (_LATER_SEED, half_calls[0]), (_LATER_SEED, half_calls[1])):
-            if kept:
-                self._loader.reset_streams(later_seed)
-                outputs = call()
-                kept = {entry: item for entry, item in self._compute_digests().items() if kept.get(entry) == item}
-        return kept, compute_leaf_digests(outputs)
-
-    def _compute_digests(self) -> _Digests:
-        """A dict that gains keys is a memo of each chunk's numbers, so each digest covers its length."""
-        changes, digests = self._loader.snapshot.read_changes(), _Digests()
-        for index, record in enumerate(self._loader.snapshot.origins):
-            if record in changes:
-                contents = changes[record]
-                if isinstance(record, MappingRecord):
-                    values = {
-                        key: [len(contents), contents.get(key)] for key in list_changed_keys(record.saved, contents)
-                    }
-                else:
-                    values = {ALL_ENTRIES: [contents]}
-                digests |= {(index, key): compute_digest(item, (), GENERATOR_TYPES) for key, item in values.items()}
-        return digests
-
-    def _dump_streams(self) -> bytes:
-        return pickle.dumps([get_global_state(), self._loader.snapshot.read_generator_states()])

@@ -41,6 +41,7 @@ class ExpectedImport(Struct, frozen=True):
     The digests ignore `directories`. The import gives `defaulted_names`, which are environment variables, other values
     than the client has. `package_versions` has the client's version of each package in use, or None if it lacks that.
     `iterated_set` names a variable with a set whose order depends on the hash secret, and which the code may iterate.
+    `unordered_set` names one whose order depends on addresses, and that is not pickled.
     """
 
     module_names: list[str] = []
@@ -50,6 +51,7 @@ class ExpectedImport(Struct, frozen=True):
     defaulted_names: list[bytes] = []
     package_versions: dict[str, str | None] = {}
     iterated_set: str | None = None
+    unordered_set: str | None = None
 
 
 class AnalysisHeader(Struct, frozen=True):

@@ -4,15 +4,19 @@ import dis
 import functools
 import itertools
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import is_dataclass
 from types import CodeType, ModuleType
 from typing import Any
 
+import numpy as np
+
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.expected_import import Candidate
 from livehist.shipping.local_modules import iter_code_objects
-from livehist.shipping.module_variables import is_user_function
+from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler
+
+_MAX_DEPTH = 8
 
 
 @functools.lru_cache(maxsize=4096)
@@ -26,26 +30,47 @@ def _list_uses(outer_code: CodeType) -> frozenset[tuple[str, bool]]:
     )
 
 
-def _has_secret_order(value: Any) -> bool:
+def has_secret_order(value: Any) -> bool:
     is_set = issubclass(type(value), set | frozenset)
-    return is_set and len(value) > 1 and not all(isinstance(member, int | float) for member in value)
+    return is_set and len(value) > 1 and not all(isinstance(member, int | float | np.number) for member in value)
 
 
-def find_iterated_set(candidates: list[Candidate], used_values: list[Any]) -> str | None:
-    """Name a candidate that holds a set, unless it is one that the code in `used_values` only tests for members."""
-    holders = [item for item in candidates if any(map(_has_secret_order, list_reachable_objects(item.value)))]
-    module_names = {item.variable.module_name for item in candidates}
+def _has_address_hash(value: Any, depth: int = 0) -> bool:
+    """That of None is one before Python 3.12."""
+    value_type: Any = type(value)
+    if value_type.__hash__ is object.__hash__:
+        return True
+    fields = (
+        value
+        if isinstance(value, tuple | frozenset)
+        else vars(value).values()
+        if is_dataclass(value) and hasattr(value, "__dict__")
+        else ()
+    )
+    return depth < _MAX_DEPTH and any(_has_address_hash(item, depth + 1) for item in fields)
+
+
+def has_address_order(value: Any) -> bool:
+    """Such a set has another order in every process, whatever the hash secret."""
+    return has_secret_order(value) and any(map(_has_address_hash, value))
+
+
+def list_iterated_variables(
+    values: Mapping[Variable, Any], used_values: list[Any], is_selected_set: Callable[[Any], bool]
+) -> list[Variable]:
+    """Return those of `values` that hold a selected set, unless the code in `used_values` only tests for members."""
+    holders = [key for key, value in values.items() if any(map(is_selected_set, list_reachable_objects(value)))]
+    module_names = {variable.module_name for variable in values}
     uses = {
         use
         for part in list_reachable_objects(used_values if holders else None)
         if is_user_function(part, module_names)
         for use in _list_uses(part.__code__)
     }
-    for variable, *_ in holders:
-        name = variable.path.rpartition(".")[2]
-        if (name, False) in uses or (name, True) not in uses:
-            return str(variable)
-    return None
+    names = [variable.path.rpartition(".")[2] for variable in holders]
+    return [
+        item for item, name in zip(holders, names, strict=True) if (name, False) in uses or (name, True) not in uses
+    ]
 
 
 def list_set_orders(pickler: AnalysisPickler, module_names: Collection[str]) -> dict[int, list[int]]:
@@ -68,6 +93,7 @@ def list_set_orders(pickler: AnalysisPickler, module_names: Collection[str]) -> 
     orders = {}
     for index, (value, members) in enumerate(pickler.sets):
         if id(value) not in skipped_ids and pickler.set_reference_counts[id(value)] > member_test_counts[id(value)]:
-            index_by_member = {member: position for position, member in enumerate(members)}
-            orders[index] = [] if list(value) == members else [index_by_member[member] for member in value]
+            index_by_id = {id(member): position for position, member in enumerate(members)}
+            order = [index_by_id[id(member)] for member in value]
+            orders[index] = [] if order == sorted(order) else order
     return orders

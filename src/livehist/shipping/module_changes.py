@@ -21,7 +21,7 @@ from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import Candidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
-from livehist.shipping.iterated_sets import find_iterated_set
+from livehist.shipping.iterated_sets import has_address_order, has_secret_order, list_iterated_variables
 from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
@@ -220,6 +220,16 @@ def find_module_changes(
         changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
+    used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
+    users = [*pickler.functions, *used_values.values()]
+    own_values = {key: value for key, value in used_values.items() if key not in comparison.library_variables}
+    unordered = [
+        key for key in list_iterated_variables(own_values, users, has_address_order) if key not in changes.values
+    ]
+    for variable in unordered:  # Only a pickle carries the order of such a set.
+        if has_address_order(value := values[variable]) and isinstance(_pickle_value(variable, value), bytes):
+            changes.values[variable] = value
+            changes.modifiable_variables.append(variable)
     finder = AliasFinder(pickler.objects.values(), module_names)
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
         is_imported = variable not in changes.values and variable.module_name in comparison.module_names
@@ -236,10 +246,14 @@ def find_module_changes(
         and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
     ]
     expected_import, absolute_paths = build_expected_import(comparison, candidates, list_client_directories(files))
-    used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
-    iterated_set = find_iterated_set(candidates, [*pickler.functions, *used_values.values()])
+    iterated = list_iterated_variables({item.variable: item.value for item in candidates}, users, has_secret_order)
+    expected_import = replace(
+        expected_import,
+        iterated_set=next(map(str, iterated), None),
+        unordered_set=next((str(variable) for variable in unordered if variable not in changes.values), None),
+    )
     return changes._replace(
         used_values=used_values,
-        expected_import=replace(expected_import, iterated_set=iterated_set),
+        expected_import=expected_import,
         absolute_paths=absolute_paths,
     )

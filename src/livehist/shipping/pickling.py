@@ -199,8 +199,9 @@ class AnalysisPickler(cloudpickle.Pickler):
         self._reductions = dict(reductions or {})
         for index, generator in enumerate(list_global_generators()):
             self._reductions[id(generator)] = _get_global_generator, (index,)
+        self._is_searching_cycle = False
         self._source_names: dict[str, str] = {}
-        self.sets: list[tuple[Any, list[Any]]] = []  # Those of plain members, with the list that is pickled for each.
+        self.sets: list[tuple[Any, list[Any]]] = []  # Those that are pickled as a list, with that list.
         self.set_reference_counts = Counter[int]()  # By ID.
         self._set_identifiers: dict[int, tuple[type, list[Any], int]] = {}
 
@@ -225,12 +226,22 @@ class AnalysisPickler(cloudpickle.Pickler):
         self.objects[id(value)] = value
         if type(value) not in (set, frozenset) or len(value) < 2:
             return None
-        if id(value) not in self._set_identifiers and all(map(_is_plain_member, value)):
+        if id(value) not in self._set_identifiers and not self._may_refer_to_set(value):
             members = sorted(value) if all(type(item) is str for item in value) else list(value)
             self._set_identifiers[id(value)] = type(value), members, len(self.sets)
             self.sets.append((value, members))
         self.set_reference_counts[id(value)] += 1
         return self._set_identifiers.get(id(value))
+
+    def _may_refer_to_set(self, members: Any) -> bool:
+        """Only pickle's own form of a set supports a cycle through its members."""
+        if all(map(_is_plain_member, members)):
+            return False
+        if self._is_searching_cycle:
+            return True
+        (pickler := AnalysisPickler(self._reductions))._is_searching_cycle = True
+        pickler.dump(list(members))
+        return id(members) in pickler.objects
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):

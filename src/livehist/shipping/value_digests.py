@@ -10,6 +10,7 @@ import re
 import threading
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import PurePath
 from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType, ModuleType, SimpleNamespace
@@ -19,7 +20,7 @@ import numpy as np
 import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
-from livehist.shipping.pickling import get_context_values, is_importable, list_global_generators
+from livehist.shipping.pickling import AnalysisPickler, get_context_values, is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
@@ -100,6 +101,16 @@ def list_members(owner: Any) -> dict[str, Any]:
     return members
 
 
+def _omit_resources(values: dict[str, Any]) -> dict[str, Any]:
+    """A thread or context creates its own connection or session, which is absent or None until then."""
+    settings = {}
+    for name, value in values.items():
+        with suppress(Exception):
+            if value is not None and AnalysisPickler().dump_bytes(value):
+                settings[name] = value
+    return settings
+
+
 def _list_parts(value: Any) -> Sequence[Any]:
     if type(value) in (list, tuple):
         return [repr(value)] if _NUMBER_TYPES.issuperset(map(type, value)) else list(value)
@@ -115,9 +126,9 @@ def _list_parts(value: Any) -> Sequence[Any]:
         case Collection() if type(value).__module__.startswith("numba.typed."):  # Its attributes hold only an address.
             return list(value.items() if hasattr(value, "items") else value)
         case threading.local():
-            return [vars(value)]
+            return [_omit_resources(vars(value))]
         case ContextVar():
-            return [value.name, get_context_values(value)]
+            return [value.name, _omit_resources(get_context_values(value))]
         case CodeType():
             return [_describe_instructions(value), value.co_consts]
         case CellType():

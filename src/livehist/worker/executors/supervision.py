@@ -22,6 +22,7 @@ from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, Transfer
 
 _CHECK_INTERVAL_SECONDS = 0.25
 _EXIT_CODE_TIMEOUT_SECONDS = 1.0
+_MAX_TIMEOUT_RESTART_COUNT = 256  # Per run. Each call that a check repeats has its own `chunk_timeout`.
 
 
 def _describe_exit(exit_code: int | None) -> str:
@@ -51,6 +52,7 @@ class RunSupervisor:
         self._position = self._reading_position = 0
         # Time is counted in checks, so that a pause of the whole node is not charged to the chunk.
         self._chunk_check_count = self._read_check_count = 0
+        self._repetition_count, self._restart_count = executor.status.repetition_count, 0
         self._timer: asyncio.TimerHandle
 
     async def execute_run(self) -> RunResult:
@@ -125,7 +127,10 @@ class RunSupervisor:
         self._chunk_check_count += 1
         if 0 <= (position := self._executor.status.reading_position) < len(self._spec.chunks):
             self._reading_position, self._read_check_count = position, self._read_check_count + 1
-        chunk = self._update_position()
+        chunk, repetition_count = self._update_position(), self._executor.status.repetition_count
+        if repetition_count != self._repetition_count and self._restart_count < _MAX_TIMEOUT_RESTART_COUNT:
+            self._repetition_count, self._restart_count = repetition_count, self._restart_count + 1
+            self._chunk_check_count = self._read_check_count = 0
         if self._executor.scratch_bytes > self._settings.scratch_limit_bytes:
             self._executor.has_exceeded_scratch_limit = True
             self._limit_failure = failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)
