@@ -199,6 +199,20 @@ def test_views_are_at_most_five_seconds_apart_however_many_jobs_there_are(monkey
     run_script(monkeypatch, measure_gaps)
 
 
+@pytest.mark.parametrize("delay", [8, 9, 10])
+def test_views_of_a_large_result_are_at_most_five_seconds_apart_when_a_site_falls_silent(monkeypatch, delay):
+    async def pause_site(script):
+        await asyncio.sleep(delay)
+        (host := script.world.hosts["s0"]).process.pause()
+        host.disturbed_until = script.world.kernel.now + 8
+        await asyncio.sleep(8)
+        host.process.resume()
+        assert max(second.time - first.time for first, second in itertools.pairwise(script.history.commits[1:])) < 5
+
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_COUNT", 240)
+    run_script(monkeypatch, pause_site, master_count=3, fixed_bytes=20_000_000, options={"unavailable_timeout": 60})
+
+
 @pytest.mark.parametrize("has_early_batch", [False, True])
 def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch, has_early_batch):
     """A batch that arrives before its site's first report leaves that report's claims undecided."""

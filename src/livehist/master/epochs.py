@@ -6,6 +6,7 @@ load of the cluster, so a job that waits for slots moves no more bytes for it, a
 
 import math
 from collections import defaultdict
+from collections.abc import Container
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -57,6 +58,7 @@ class FlushSchedule:
         self._epoch_slot_seconds = self._stall_slot_seconds = job.usage.slot_seconds  # The values at those times.
         self._draining_since = math.inf
         self._straggler_epoch_count = 0
+        self._sample_site = ""  # That of the last sample, until its batch arrives.
         self._next_review_at = self._next_sample_at = -math.inf
 
     def get_order(self, site: str) -> FlushOrder:
@@ -71,8 +73,12 @@ class FlushSchedule:
 
     def record_batch(self, site: str) -> None:
         self._sites[site].deadline = -math.inf
+        if site == self._sample_site:
+            self._sample_site = ""
 
-    def tick(self, job_count: int, now: float) -> None:
+    def tick(self, job_count: int, now: float, silent_sites: Container[str] = ()) -> None:
+        if self._sample_site in silent_sites:  # Another site must provide the next view.
+            self._sample_site, self._next_review_at, self._next_sample_at = "", now, now
         if now < self._next_review_at or not self._job.has_plan:
             return
         holders = self._job.ledger.holders
@@ -88,7 +94,7 @@ class FlushSchedule:
             self.start_epoch(now)
         elif now >= self._next_sample_at:
             self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
-            self._order_sample(reports, now)
+            self._order_sample({name: report for name, report in reports.items() if name not in silent_sites}, now)
         self.update_orders(now)
 
     def start_epoch(self, now: float) -> None:
@@ -156,6 +162,7 @@ class FlushSchedule:
         site = self._sites[name := min(names, key=self._sampled_times.__getitem__)]
         if self._send_order(name, replace(site.order, sample=site.order.sample + 1), now):
             site.sampled_at = self._sampled_times[name] = now
+            self._sample_site = name
             byte_count = reports[name].ready_bytes
             interval = min(byte_count / SAMPLE_BYTES_PER_SECOND, MAX_SAMPLE_INTERVAL_SECONDS)
             self._next_sample_at = now + max(interval, byte_count / MAX_SAMPLE_BYTES_PER_SECOND)

@@ -163,9 +163,10 @@ class MasterMachine(Parent[ClusterJob]):
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
+        silent_sites = {name for name, site in self.children.items() if not site.is_responsive(now)}
         for job_id, schedule in self.flush_schedules.items():
             with self.isolate_errors(job_id):
-                schedule.tick(len(self.jobs), now)
+                schedule.tick(len(self.jobs), now, silent_sites)
                 self._send_flush_orders(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
