@@ -36,7 +36,8 @@ def test_thread_local_object_and_context_variable_have_the_values_of_the_client(
 
 @pytest.mark.parametrize("initialization", ["", "LOCAL.lock = None"])
 def test_thread_local_resource_of_a_trial_call_is_not_a_change(project, initialization):
-    source = f"LOCAL = threading.local()\n{initialization}\ndef get_lock(): LOCAL.lock = threading.Lock(); return 20"
+    source = "import sqlite3\ndef connect(): (item := sqlite3.connect('')).execute('select 1'); return item\n"
+    source += f"LOCAL = threading.local()\n{initialization}\ndef get_lock(): LOCAL.lock = connect(); return 20"
     assert run_with_change(project, source, "get_lock()", "get_lock()") == ([20] * 3, [20] * 3)
 
 
@@ -92,6 +93,15 @@ def test_large_cached_buffer_may_have_been_used_on_the_client(project, construct
 def test_temporary_path_of_a_module_is_that_of_the_worker(project, monkeypatch, source, path):
     monkeypatch.setattr("tempfile.tempdir", str(project.directory))
     assert run_with_change(project, source, f"{path}.write_text('abc')", "") == ([3] * 3, [3] * 3)
+
+
+def test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_refused(project, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(project.directory))
+    source = "PATH = pathlib.Path(tempfile.mkdtemp(), 'scale.txt')\nPATH.write_text('1')"
+    assert run_with_change(project, source, "PATH.read_text()", "") == (["1"] * 3, ["1"] * 3)
+    sys.modules["analysis"].PATH.write_text("2")
+    with pytest.raises(InvalidRequestError, match=r"analysis\.PATH has the temporary path"):
+        build_bundle(sys.modules["analysis"].process)
 
 
 def test_change_beside_a_temporary_path_is_shipped(project, monkeypatch):
@@ -165,7 +175,9 @@ class Processor:
         ("process.factor = 2.0", "2.0"),
         ("analysis.set_year(2); process = analysis.read_year", "2"),
         ("analysis.YEAR = 2; process = analysis.read_year", "2"),
+        ("def main():\n item = analysis.Processor()\n item.set_scale(2); return item\nprocess = main()", "2.0"),
         ("scale = 7; process([1, 2])", "trial call"),
+        ("options = argparse.Namespace(set_scale=abs); options.set_scale(7); process([1, 2])", "trial call"),
         ("options = argparse.Namespace(); options.scale = 7; process([1, 2])", "trial call"),
         ("YEAR = 7; process = analysis.read_year; process([1, 2])", "trial call"),
     ],

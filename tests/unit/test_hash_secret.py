@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 import livehist
 from livehist.errors import QueryFailedError
+from livehist.local import run
 from livehist.shipping.bundle import build_bundle
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
@@ -16,6 +17,11 @@ from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 requires_random_secret = pytest.mark.skipif(not any(get_hash_secret()), reason="executors have this process's secret")
 HEADER = "import enum, functools, hist, numpy\nLETTERS = 'abcdefghijklmnopqrstuvwxyz'\n"
+
+
+def compute_seed_zero_hash():
+    command = [sys.executable, "-c", "print(hash('a'))"]
+    return int(subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, timeout=60))
 
 
 @pytest.mark.parametrize("is_confined", [False, True])
@@ -82,9 +88,26 @@ def test_set_that_chunks_modify_starts_each_with_its_imported_order(project, run
 
 def test_set_that_is_only_tested_for_members_leaves_the_seed_zero(project):
     analysis = project.load_module("NAMES = set('abc')\ndef process(events): return {('a' in NAMES) * hash('a')}")
-    command = [sys.executable, "-c", "print(hash('a'))"]
-    expected = subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, timeout=60)
-    assert project.compute_outputs(analysis) == {int(expected)}
+    assert project.compute_outputs(analysis) == {compute_seed_zero_hash()}
+
+
+def test_value_that_only_differs_between_machines_leaves_the_seed_zero(project):
+    """A worker on which it equals the client's keeps that seed, and all chunks of a query must agree."""
+    source = (
+        "import sys\nIS_EXECUTOR = 'livehist.executor.__main__' in str(vars(sys.modules['__main__']).get('__spec__'))\n"
+    )
+    analysis = project.load_module(source + "def process(events): return {(IS_EXECUTOR, hash('a'))}")
+    assert project.compute_outputs(analysis) == {(False, compute_seed_zero_hash())}
+
+
+def test_chunks_that_do_not_call_a_cached_function_agree_with_those_that_do(project):
+    analysis = project.load_module("""
+        import functools
+        get_names = functools.cache(lambda: list(set("abcdefghijklmnopqrstuvwxyz")))
+        def process(events): return events.x[0] == 20 and get_names() and {hash("a")} or {hash("a")}
+    """)
+    analysis.__globals__["get_names"]()
+    assert project.compute_outputs(analysis) == {hash("a")}
 
 
 @requires_random_secret
@@ -96,3 +119,14 @@ def test_worker_that_cannot_set_the_secret_refuses(project, monkeypatch):
     monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: [])
     with pytest.raises(QueryFailedError, match=r"analysis\.NAMES may depend.*PYTHONHASHSEED=0"):
         project.compute_outputs(analysis)
+
+
+@requires_random_secret
+def test_library_template_counts_toward_the_memory_of_its_environment(project):
+    source = f"{HEADER}NAMES = list(set(LETTERS))\ndef process(events): return NAMES"
+    project.compute_outputs(project.load_module(source))
+    pool = run._get_local_pool(os.getpid())._pool
+    byte_count = pool._count_environment_bytes()
+    source = "import analysis\ndef process(events):\n import correctionlib.schemav2\n return analysis.NAMES"
+    project.compute_outputs(project.load_cell(source))
+    assert pool._count_environment_bytes() > byte_count + (20 << 20)

@@ -102,6 +102,23 @@ def test_nested_set_that_hashes_by_address_is_not_paired_with_a_list_in_another_
     assert outcome in ([True] * 3, True)
 
 
+@pytest.mark.parametrize("template", ["set({})", "frozenset({})", "[set({})]"])
+def test_equal_set_that_the_client_built_otherwise_has_its_order(project, template):
+    analysis = project.load_module(
+        f"RUNS = {template.format([8, 16, 24, 32])}\ndef process(events): return [repr(RUNS)]"
+    )
+    imported = analysis(None)
+    exec(f"RUNS = {template.format([32, 24, 16, 8])}", analysis.__globals__)
+    assert project.compute_outputs(analysis) == analysis(None) * 3 != imported * 3
+
+
+def test_sets_of_a_query_that_an_earlier_version_stored_are_refilled_as_then(project, monkeypatch):
+    analysis = project.load_module(f"RUNS = {SETS[2]}\ndef process(events): return [repr(list(RUNS))]")
+    monkeypatch.setattr("livehist.shipping.bundle.ANALYSIS_FORMAT_VERSION", 3)
+    refilled = list(set(iter(analysis.__globals__["RUNS"])))
+    assert project.compute_outputs(analysis) == [repr(refilled)] * 3 != analysis(None) * 3
+
+
 def test_member_of_a_set_may_refer_to_that_set(project):
     analysis = project.load_cell("""
         import enum

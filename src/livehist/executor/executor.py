@@ -108,7 +108,7 @@ class Executor:
         set_analysis_variables(environment)
         work_path = Path(assignment.scratch_directory, "work")
         self._working_directory = WorkingDirectory(work_path, self._files_directory, environment)
-        secret_check = HashSecretCheck(assignment.hash_secret, status)
+        secret_check = HashSecretCheck(assignment.hash_secret, assignment.hash_request, status)
         self._loader = AnalysisLoader(
             code_directory, environment, self._working_directory, library_objects, secret_check
         )

@@ -17,7 +17,7 @@ import numpy as np
 
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.frozen_values import compute_current_keys
-from livehist.executor.protocol import SharedStatus
+from livehist.executor.protocol import HashRequest, HashStage, SharedStatus
 from livehist.executor.value_merging import ValueMerger, list_links
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.shipping.aliases import SCALAR_TYPES
@@ -28,7 +28,7 @@ from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, as
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.sentinels import find_sentinels
-from livehist.shipping.value_digests import compute_structure_digest
+from livehist.shipping.value_digests import compute_digest, compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 from livehist.system.hash_secret import get_hash_secret
 
@@ -39,11 +39,15 @@ class HashSecretCheck(NamedTuple):
     """`client_secret` is empty in queries that an earlier version has stored."""
 
     client_secret: bytes
+    request: HashRequest
     status: SharedStatus
 
     @property
     def has_other_secret(self) -> bool:
-        return self.client_secret not in (b"", get_hash_secret())
+        return self.request.stage is not HashStage.INDEPENDENT and self.client_secret not in (b"", get_hash_secret())
+
+    def request_next_stage(self, import_digest: int = 0) -> None:
+        self.status.import_digest, self.status.needs_next_hash_stage = import_digest, True
 
 
 class ImportCheck:
@@ -59,7 +63,7 @@ class ImportCheck:
         guard: WithheldInputGuard,
         secret_check: HashSecretCheck,
     ) -> None:
-        self._secret_check = secret_check
+        self._secret_check, self._is_dependence_checked = secret_check, False
         self._expected, self._constants, self._guard = artifact.expected_import, artifact.assigned_constants, guard
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []
@@ -93,13 +97,14 @@ class ImportCheck:
         self._check_variables()
         self._guard.withhold_defaults(map(os.fsdecode, self._expected.defaulted_names))
 
-    def require_hash_secret(self, subject: str) -> None:
+    def require_hash_secret(self, subject: str, is_in_import: bool = False) -> None:
         """End the run unless this process has the client's hash secret, on which `subject` may depend.
 
         The daemon repeats the run with that secret, so the refusal reaches the user only if the kernel prevents that.
         """
         if self._secret_check.has_other_secret:
-            self._secret_check.status.needs_hash_secret = True
+            if self._secret_check.request.stage is HashStage.UNKNOWN:
+                self._secret_check.request_next_stage(self._compute_import_digest() if is_in_import else 0)
             self._guard.refuse_analysis(
                 f"{subject} may depend on the order of a set or on hash(), and this worker needs ptrace to reproduce "
                 "those of the client. Sort the set, or start the client with PYTHONHASHSEED=0."
@@ -126,6 +131,8 @@ class ImportCheck:
         ]
         if self._secret_check.has_other_secret:
             self._check_hash_independence({key: expectations[key] for key in (*differences, *unchecked)})
+        elif self._secret_check.request.stage is HashStage.CLIENT:
+            self._check_hash_dependence()
         client_values = self._load_client_values() if differences else {}
         if self._has_other_packages():
             if not (self._guard.missing_packages or self._guard.missing_paths):
@@ -153,7 +160,24 @@ class ImportCheck:
             self.require_hash_secret(self._expected.iterated_set)
         for variable, expected in expectations.items():
             if expected.library_name is None and not self.has_summary(self._values[variable], expected.summary):
-                self.require_hash_secret(str(variable))
+                self.require_hash_secret(str(variable), is_in_import=True)
+
+    def _check_hash_dependence(self) -> None:
+        """Return to the seed 0 if only the machine made the import differ: on another machine it may not."""
+        import_digest = self._secret_check.request.import_digest
+        if import_digest and not self._is_dependence_checked and import_digest == self._compute_import_digest():
+            self._secret_check.request_next_stage()
+            self._guard.refuse_analysis("its import does not depend on the hash secret")
+        self._is_dependence_checked = True
+
+    def _compute_import_digest(self) -> int:
+        own_variables = [
+            Variable(item.module_name, item.path) for item in self._expected.variables if not item.library_name
+        ]
+        digests = [
+            key.compute_digest(self._values[key], self.directories) for key in own_variables if key in self._values
+        ]
+        return int.from_bytes(compute_digest(digests)[:7]) + 1
 
     def _check_links(self, differences: list[Variable]) -> None:
         """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
@@ -177,7 +201,7 @@ class ImportCheck:
                 if is_changed:  # The members or fields of such a class are fixed when it is created.
                     raise self.build_refusal(f"{variable.module_name}.{owner.__qualname__}")
                 continue
-            self.require_hash_secret(str(variable))
+            self.require_hash_secret(str(variable), is_in_import=True)
             variable.set_value(value)
             has_changes |= is_changed
             if type(own) not in SCALAR_TYPES:

@@ -23,13 +23,14 @@ from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
 from livehist.executor.repeated_imports import undo_repeated_changes
 from livehist.executor.snapshot import Origin, Snapshot
-from livehist.executor.state_records import MappingRecord, Record, create_process_records, list_changed_keys
+from livehist.executor.state_records import MappingRecord, Record, SetRecord, create_process_records, list_changed_keys
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
-from livehist.shipping.artifact import AnalysisArtifact
+from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import list_behavior_data
 from livehist.shipping.client_caches import ClientCache
+from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.query_environment import QueryEnvironment
@@ -75,7 +76,8 @@ class AnalysisLoader:
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
-        self._set_orders = environment.set_orders
+        self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
+        SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
@@ -172,6 +174,7 @@ class AnalysisLoader:
             del sys.modules[name]
         with self.input_guard.tolerate_imports():
             self._import_check.import_modules()
+        reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         unpickler = AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans, self._set_orders)

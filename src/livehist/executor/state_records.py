@@ -19,7 +19,7 @@ from abc import ABC, abstractmethod
 from collections import OrderedDict, deque
 from collections.abc import Callable, Collection, Iterable, Mapping
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, ClassVar
 
 import numpy as np
 
@@ -245,8 +245,13 @@ class CollectionRecord(Record):
 class SetRecord(CollectionRecord):
     """The order of a set depends on the size and the history of its table, which refilling it may not reproduce."""
 
+    # The chunks that an earlier version has saved for this query saw sets that were refilled before the first chunk.
+    is_refilled: ClassVar[bool] = False
+
     def __init__(self, owner: set[Any]) -> None:
         super().__init__(owner)
+        if self.is_refilled:
+            super().write_contents(self.saved)
         self._copy, self._byte_count = set.copy(owner), set.__sizeof__(owner)
 
     def write_contents(self, contents: list[Any]) -> None:
@@ -255,7 +260,10 @@ class SetRecord(CollectionRecord):
             set.__init__(self.owner, self._copy)  # A literal is built in this way.
 
     def has_original_table(self) -> bool:
-        return set.__sizeof__(self.owner) == self._byte_count and not self.has_changed()
+        return self.is_refilled or (set.__sizeof__(self.owner) == self._byte_count and not self.has_changed())
+
+    def has_changed(self) -> bool:
+        return bool(set.__ne__(set(self.saved), self.owner)) if self.is_refilled else super().has_changed()
 
 
 class BufferRecord(Record):

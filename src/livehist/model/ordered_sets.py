@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 _ESCAPE_PROBABILITY = 0.1  # Of moving any member, to leave a local minimum.
-_MAX_SEARCHED_MEMBER_COUNT = 10_000
+MAX_SEARCHED_MEMBER_COUNT = 10_000
 _MAX_ATTEMPT_COUNT = 3000
 _MAX_INSERTION_COUNT = 300_000  # Of all attempts for one set.
 
@@ -50,7 +50,7 @@ def _fill_set(set_type: Any, members: list[Any], reserved_count: int) -> Any:
     return result
 
 
-def _find_plain_set(set_type: type, members: list[Any]) -> Any:
+def _find_insertion(set_type: type, members: list[Any]) -> tuple[list[Any], int] | None:
     """Search an order of insertion that gives a set the order of `members`. One exists if the hashes are equal."""
     successor_by_id = {id(first): second for first, second in itertools.pairwise(members)}
 
@@ -65,7 +65,7 @@ def _find_plain_set(set_type: type, members: list[Any]) -> Any:
     for attempt in range(min(_MAX_ATTEMPT_COUNT, _MAX_INSERTION_COUNT // len(members)) + len(states)):
         order, misplaced, count = states[attempt % len(states)]
         if not misplaced:
-            return _fill_set(set_type, order, count)
+            return order, count
         is_escape = generator.random() < _ESCAPE_PROBABILITY
         moved = generator.choice(order if is_escape else misplaced)
         order = [member for member in order if member is not moved]
@@ -75,12 +75,20 @@ def _find_plain_set(set_type: type, members: list[Any]) -> Any:
     return None
 
 
+def reorder_set(target: set[Any], members: list[Any]) -> None:
+    """Give `target` the order of its `members` in place, if an order of insertion is found."""
+    if insertion := _find_insertion(set, members):
+        order, reserved_count = insertion
+        set.__init__(target, dict.fromkeys(order[:reserved_count]))
+        target.update(order[reserved_count:])
+
+
 def build_ordered_set(set_type: type, members: list[Any]) -> Any:
     """Return a plain `set_type` with the order of `members` or, if none is found, an instance of a subclass."""
     if all(map(operator.is_, plain := set_type(members), members)):
         return plain
-    if len(members) <= _MAX_SEARCHED_MEMBER_COUNT and (plain := _find_plain_set(set_type, members)) is not None:
-        return plain
+    if len(members) <= MAX_SEARCHED_MEMBER_COUNT and (insertion := _find_insertion(set_type, members)):
+        return _fill_set(set_type, *insertion)
     ordered = (OrderedSet if set_type is set else OrderedFrozenSet)(members)
     ordered._order = dict.fromkeys(members)
     return ordered

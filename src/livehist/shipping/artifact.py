@@ -9,6 +9,7 @@ ANALYSIS_FORMAT_VERSION = 4
 # Earlier versions lack fields that have defaults.
 READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
+FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
 
 
 class ValueSummary(NamedTuple):

@@ -4,6 +4,7 @@ import gc
 import importlib
 import os
 import sys
+import threading
 import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -84,10 +85,9 @@ class _Reference(NamedTuple):
 
 
 def _list_cached_functions(value: Any) -> list[Any]:
-    """Return those in `value`, such as the one behind a `property`."""
-    return [
-        part for part in list_reachable_objects(value, leaf_types=(CachedFunction,)) if type(part) is CachedFunction
-    ]
+    """Return those in `value`, such as the one behind a `property`, but not those of a thread's own resources."""
+    parts = list_reachable_objects(value, leaf_types=(CachedFunction, threading.local))
+    return [part for part in parts if type(part) is CachedFunction]
 
 
 def _find_cached_function(variable: Variable, name: str | None, index: int) -> Any:

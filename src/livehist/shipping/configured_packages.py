@@ -8,30 +8,18 @@ import dis
 import sys
 from collections.abc import Container, Iterable
 from contextlib import suppress
-from inspect import getattr_static
 from pathlib import Path
-from types import FunctionType, MethodType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from livehist.environment.profile import get_profile
-from livehist.shipping.explicit_settings import Setting
+from livehist.shipping.explicit_settings import Setting, resolve_callee
 from livehist.shipping.library_settings import MODIFYING_METHODS
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.pickling import AnalysisPickler
 
 # livehist itself imports these, or a template does, so a shipped copy would not replace them.
 _PRELOADED_NAMES = frozenset({"boost_histogram", "dask", "fsspec", "matplotlib", "mplhep", "pandas", "rich", "tqdm"})
-
-
-def _resolve_callee(setting: Setting) -> tuple[Any, Any]:
-    """Return the called object, and the one of which it is an attribute."""
-    root_name, *names = filter(None, [*setting.owner.split("."), setting.name])
-    owner, value = None, vars(sys.modules["__main__"]).get(root_name, sys.modules.get(root_name))
-    for name in names:
-        owner, value = value, getattr_static(value, name)
-    if isinstance(value, MethodType):
-        return value.__func__, value.__self__
-    return (value.__func__ if isinstance(value, classmethod | staticmethod) else value), owner
 
 
 def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleType]) -> bool:
@@ -64,7 +52,7 @@ def list_configured_packages(
         if not setting.is_statement or setting.scope in analysis_scopes:
             continue
         with suppress(AttributeError):
-            function, owner = _resolve_callee(setting)
+            function, owner = resolve_callee(setting)
             name = str(function.__module__).partition(".")[0]
             is_shared = name in {*_PRELOADED_NAMES, *get_profile(), *sys.stdlib_module_names}
             if type(function) is not FunctionType or name not in libraries or is_shared:

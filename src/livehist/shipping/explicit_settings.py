@@ -1,11 +1,13 @@
 """The variables that a script sets itself, as opposed to those that its trial call of the analysis has set."""
 
 import ast
+import builtins
 import dis
 import sys
 from collections.abc import Collection, Iterable, Iterator
-from types import FunctionType, ModuleType
-from typing import NamedTuple
+from inspect import getattr_static
+from types import FunctionType, MethodType, ModuleType
+from typing import Any, NamedTuple
 
 from livehist.shipping.module_variables import iter_variables
 from livehist.shipping.pickling import AnalysisPickler
@@ -14,14 +16,15 @@ from livehist.shipping.pickling import AnalysisPickler
 class Setting(NamedTuple):
     """An assignment to `name`, which starts with a dot if it is an attribute of `owner`; or with `is_call`, its call.
 
-    `scope` is the enclosing function. It and `owner` are empty if there is none, or if it has no plain name.
+    `scope` is the enclosing function. It and `owner` are empty if there is none, or if it has no plain name. The
+    `owner` of a call may be any expression.
     """
 
     scope: str
     owner: str
     name: str
     is_call: bool = False
-    is_statement: bool = False  # A call whose result is discarded. Its `owner` may be a dotted name.
+    is_statement: bool = False  # A call whose result is discarded.
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -38,8 +41,9 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
         case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee)):
             owner, _, name = ast.unparse(callee).rpartition(".")
             yield Setting(scope, owner, name, is_call=True, is_statement=True)
-        case ast.Call(func=ast.Name(id=name) | ast.Attribute(attr=name)):
-            yield Setting(scope, "", name, is_call=True)
+        case ast.Call(func=ast.Name() | ast.Attribute() as callee):
+            owner, _, name = ast.unparse(callee).rpartition(".")
+            yield Setting(scope, owner, name, is_call=True)
         case ast.Assign(value=value) | ast.AnnAssign(value=value) if value and _is_set(value):
             for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
                 for item in getattr(target, "elts", [target]):
@@ -49,6 +53,18 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
                         yield Setting(scope, "", item.id)
     for child in ast.iter_child_nodes(node):
         yield from iter_settings(child, scope)
+
+
+def resolve_callee(call: Setting) -> tuple[Any, Any]:
+    """Return the callee and the object of which it is an attribute. Raises `AttributeError` if that is local."""
+    root_name, *names = filter(None, [*call.owner.split("."), call.name])
+    scopes = vars(sys.modules["__main__"]), vars(builtins), sys.modules
+    owner, value = None, next((scope[root_name] for scope in scopes if root_name in scope), None)
+    for name in names:
+        owner, value = value, getattr_static(value, name)
+    if isinstance(value, MethodType):
+        return value.__func__, value.__self__
+    return (value.__func__ if isinstance(value, classmethod | staticmethod) else value), owner
 
 
 def _list_assigned_names(setter: FunctionType) -> set[str]:
@@ -74,13 +90,28 @@ def list_explicit_names(
         setting
         for setting in settings
         if setting.scope not in analysis_scopes
-        if setting.owner not in namespace or type(namespace[setting.owner]) in shipped_types
+        if setting.is_call or setting.owner not in namespace or type(namespace[setting.owner]) in shipped_types
     ]
     names = {setting.name for setting in settings if not setting.is_call}
-    called_names = {setting.name for setting in settings if setting.is_call} - {"process", "__init__"}
+    calls = [setting for setting in settings if setting.is_call and setting.name not in ("process", "__init__")]
     values = [*pickler.objects.values(), *namespace.values()]
     values += [value for name in module_names for _, value in iter_variables(name)]
-    setters = [value for value in values if type(value) is FunctionType and value.__name__ in called_names]
+    functions = [value for value in values if type(value) is FunctionType]
+    callees, local_names = [], set()
+    for call in calls:
+        try:
+            callees.append(resolve_callee(call)[0])
+        except AttributeError:  # Its owner is a local variable, so only its name is known.
+            local_names.add(call.name)
+    own_names = {
+        name
+        for function in functions
+        if function.__module__ != "__main__" or function in pickler.functions
+        for name in function.__code__.co_names
+    }
+    local_names = {name for name in local_names if name not in own_names or name.startswith("set_")}
+    callee_ids = set(map(id, callees))
+    setters = [function for function in functions if id(function) in callee_ids or function.__name__ in local_names]
     setters += [
         value.fset
         for value in values

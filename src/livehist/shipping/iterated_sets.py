@@ -3,6 +3,8 @@
 import dis
 import functools
 import itertools
+import pickle
+import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import is_dataclass
@@ -11,12 +13,14 @@ from typing import Any
 
 import numpy as np
 
+from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, build_ordered_set, reorder_set
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.local_modules import iter_code_objects
 from livehist.shipping.module_variables import Variable, is_user_function
-from livehist.shipping.pickling import AnalysisPickler
+from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
 
 _MAX_DEPTH = 8
+_HASHING_NAMES = frozenset({"frozenset", "hash", "set"})
 
 
 @functools.lru_cache(maxsize=4096)
@@ -71,6 +75,43 @@ def list_iterated_variables(
     return [
         item for item, name in zip(holders, names, strict=True) if (name, False) in uses or (name, True) not in uses
     ]
+
+
+def may_observe_hashes(used_values: list[Any], module_names: Collection[str]) -> bool:
+    """Return whether the code in `used_values` calls `hash`, or builds a set."""
+    functions = [part for part in list_reachable_objects(used_values) if is_user_function(part, module_names)]
+    codes = [code for function in functions for code in iter_code_objects(function.__code__)]
+    return any(
+        _HASHING_NAMES.intersection(code.co_names) or dis.opmap["BUILD_SET"] in code.co_code[::2] for code in codes
+    )
+
+
+def pickle_module_set_orders(values: Mapping[Variable, Any]) -> bytes:
+    """Return the members of each set in `values`, by variable, for `reorder_module_sets`.
+
+    An equal set has another order if it was built otherwise. A literal is, once its module is loaded from bytecode.
+    """
+    orders = {tuple(variable): list(map(list, _list_plain_sets(value))) for variable, value in values.items()}
+    return pickle.dumps(orders) if any(orders.values()) else b""
+
+
+def reorder_module_sets(pickled_orders: bytes) -> None:
+    for key, orders in (pickle.loads(pickled_orders) if pickled_orders else {}).items():
+        if (variable := Variable(*key)).module_name not in sys.modules:
+            continue
+        for own, members in zip(_list_plain_sets(value := variable.get_value()), orders, strict=False):
+            if list(own) != members and own == set(members):
+                if type(own) is set:
+                    reorder_set(own, members)
+                elif own is value:
+                    variable.set_value(build_ordered_set(frozenset, members))
+
+
+def _list_plain_sets(value: Any) -> list[Any]:
+    sets = (
+        part for part in list_reachable_objects(value, leaf_types=(CachedFunction,)) if type(part) in (set, frozenset)
+    )
+    return [item for item in sets if 1 < len(item) <= MAX_SEARCHED_MEMBER_COUNT and all(map(is_plain_member, item))]
 
 
 def list_set_orders(pickler: AnalysisPickler, module_names: Collection[str]) -> dict[int, list[int]]:

@@ -21,7 +21,12 @@ from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import Candidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
-from livehist.shipping.iterated_sets import has_address_order, has_secret_order, list_iterated_variables
+from livehist.shipping.iterated_sets import (
+    has_address_order,
+    has_secret_order,
+    list_iterated_variables,
+    pickle_module_set_orders,
+)
 from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
@@ -32,7 +37,12 @@ from livehist.shipping.module_variables import (
 from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, list_code_names
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
-from livehist.shipping.reference_import import compare_with_import, is_being_imported, list_client_directories
+from livehist.shipping.reference_import import (
+    compare_with_import,
+    compute_content_digests,
+    is_being_imported,
+    list_client_directories,
+)
 from livehist.shipping.value_digests import compute_digest
 
 _MIN_SECRET_LENGTH = 6
@@ -56,6 +66,7 @@ class ModuleChanges(NamedTuple):
     used_values: Mapping[Variable, Any] = {}
     expected_import: ExpectedImport = ExpectedImport()
     absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
+    set_orders: bytes = b""  # From `pickle_module_set_orders`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -213,6 +224,12 @@ def find_module_changes(
     for variable in comparison.other_variables:
         if variable.global_name in used_names:
             raise _build_refusal(variable, "this process lacks it")
+    for variable, paths, content_digests in comparison.temporary_paths:
+        if variable.global_name in used_names and compute_content_digests(paths) != content_digests:
+            raise InvalidRequestError(
+                f"{variable} has the temporary path {paths[0]}, whose content differs from what a new import leaves, "
+                "and each worker has its own. Ship data with files=[...], or call importlib.reload on its module"
+            )
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
     secrets = list_secrets(withheld_names)
     for variable in comparison.differences:
@@ -246,7 +263,10 @@ def find_module_changes(
         and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
     ]
     expected_import, absolute_paths = build_expected_import(comparison, candidates, list_client_directories(files))
-    iterated = list_iterated_variables({item.variable: item.value for item in candidates}, users, has_secret_order)
+    imported_values = {item.variable: item.value for item in candidates}
+    iterated = list_iterated_variables(imported_values, users, has_secret_order)
+    holders = list_iterated_variables(imported_values, users, lambda value: type(value) in (set, frozenset))
+    set_orders = pickle_module_set_orders({key: own_values[key] for key in holders if key in own_values})
     expected_import = replace(
         expected_import,
         iterated_set=next(map(str, iterated), None),
@@ -256,4 +276,5 @@ def find_module_changes(
         used_values=used_values,
         expected_import=expected_import,
         absolute_paths=absolute_paths,
+        set_orders=set_orders,
     )

@@ -157,10 +157,10 @@ def list_code_names(code: CodeType) -> list[str]:
     return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
 
-def _is_plain_member(value: Any) -> bool:
+def is_plain_member(value: Any) -> bool:
     """Such a member cannot refer to its set."""
     if type(value) is tuple:
-        return all(map(_is_plain_member, value))
+        return all(map(is_plain_member, value))
     return type(value) in SCALAR_TYPES or issubclass(type(value), np.number | np.character)
 
 
@@ -235,7 +235,7 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def _may_refer_to_set(self, members: Any) -> bool:
         """Only pickle's own form of a set supports a cycle through its members."""
-        if all(map(_is_plain_member, members)):
+        if all(map(is_plain_member, members)):
             return False
         if self._is_searching_cycle:
             return True

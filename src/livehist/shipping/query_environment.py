@@ -47,6 +47,7 @@ class QueryEnvironment(Struct, frozen=True):
     installed_packages: list[str] = []
     time_zone: bytes = b""
     set_orders: dict[int, list[int]] = {}
+    module_set_orders: bytes = b""
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:

@@ -51,7 +51,8 @@ class Comparison(NamedTuple):
     `constants` are the differences that are literals. Each was assigned directly after the import
     of its module, since later modules may derive values from it. `library_variables` hold objects that the import did
     not create. `opened_paths` are the files that it opened beside the shipped and installed ones, and `environment` has
-    the digests of the values that it gave to withheld environment variables.
+    the digests of the values that it gave to withheld environment variables. `temporary_paths` has the variables that
+    differ only in generated paths, with the client's paths and the digests of the contents at the import's.
     """
 
     module_names: list[str]
@@ -62,6 +63,7 @@ class Comparison(NamedTuple):
     library_variables: set[Variable]
     opened_paths: list[str]
     environment: dict[str, bytes]
+    temporary_paths: list[tuple[Variable, list[str], list[bytes]]]
 
 
 class _Request(NamedTuple):
@@ -122,6 +124,15 @@ def _record_temporary_names() -> set[str]:
     return patterns
 
 
+def compute_content_digests(paths: Collection[str]) -> list[bytes]:
+    """Hash each file, or the relative paths and contents of the files in each directory."""
+    files_by_path = {path: filter(Path.is_file, [Path(path), *sorted(Path(path).rglob("*"))]) for path in paths}
+    return sorted(
+        compute_digest([(str(file.relative_to(path)), file.read_bytes()) for file in files])
+        for path, files in files_by_path.items()
+    )
+
+
 def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
     packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
     packages |= _stateful_packages
@@ -136,7 +147,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
     del sys.argv[1:]
-    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {})
+    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {}, [])
     sentinel_names, sentinels = dict(zip(digests, request.sentinel_names, strict=True)), dict[int, Variable]()
     _record_opened_paths(comparison.opened_paths, directory)
     temporary_patterns = _record_temporary_names()
@@ -151,14 +162,19 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         digest = variable.compute_digest(value, [directory, *request.directories])
         return digests[variable] != digest or sentinel_names[variable] != list_sentinel_names(value, sentinels)
 
-    def has_temporary_path(variable: Variable, value: Any) -> bool:
-        """Return whether only the generated names of `tempfile` differ. Each executor needs its own."""
-        pair = [value, client_values[variable]]
-        parts = gc.get_referents(pair, *list_reachable_objects(pair)) if temporary_patterns else []
-        texts = {str(part) for part in parts if isinstance(part, str | Path)}
-        paths = {match for text in texts for pattern in temporary_patterns for match in re.findall(pattern, text)}
-        directories = [directory, *request.directories, *paths]
-        return bool(paths) and len({variable.compute_digest(item, directories) for item in pair}) == 1
+    def find_temporary_paths(variable: Variable, value: Any) -> list[list[str]]:
+        """Return those of the import and of the client, if only they differ. Each executor needs its own."""
+        pair, paths = [value, client_values[variable]], []
+        for item in pair if temporary_patterns else ():
+            texts = {str(part) for part in gc.get_referents(*list_reachable_objects([item])) if isinstance(part, str)}
+            texts |= {str(part) for part in list_reachable_objects(item) if isinstance(part, Path)}
+            paths.append(
+                sorted({path for text in texts for key in temporary_patterns for path in re.findall(key, text)})
+            )
+        if not (paths and all(paths)):
+            return []
+        directories = [directory, *request.directories, *paths[0], *paths[1]]
+        return paths if len({variable.compute_digest(item, directories) for item in pair}) == 1 else []
 
     for name in request.module_names:
         with suppress(Exception, SystemExit):  # The analysis may never import it.
@@ -167,7 +183,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
                 is_assignable = request.constants is None or variable in request.constants
                 literal = client_values.get(variable)
                 is_assignable &= _is_scalar_literal(literal)
-                if is_assignable and is_different(variable, value) and not has_temporary_path(variable, value):
+                if is_assignable and is_different(variable, value) and not find_temporary_paths(variable, value):
                     variable.set_value(literal)
                     comparison.constants.add(variable)
     for name in sorted(request.required_names):
@@ -186,7 +202,9 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             if variable not in digests:
                 comparison.other_variables.append(variable)
             elif variable not in values or variable in comparison.constants or is_different(variable, values[variable]):
-                if variable in values.keys() - comparison.constants and has_temporary_path(variable, values[variable]):
+                is_imported = variable in values and variable not in comparison.constants
+                if is_imported and (paths := find_temporary_paths(variable, values[variable])):
+                    comparison.temporary_paths.append((variable, paths[1], compute_content_digests(paths[0])))
                     continue
                 prefixes += (f"{variable.path}.",)
                 # A reload leaves the definitions that an edit has removed in the client's module.

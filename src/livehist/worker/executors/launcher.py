@@ -11,7 +11,7 @@ from cachetools import LRUCache
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
-from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
+from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, HashRequest, HashStage, TemplateSettings
 from livehist.system.directory_removal import remove_directory
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
@@ -52,7 +52,7 @@ class ExecutorLauncher:
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
-        self._hash_secret_by_code: LRUCache[CodeKey, bytes] = LRUCache(MAX_HASH_DEPENDENT_CODE_COUNT)
+        self._hash_requests: LRUCache[CodeKey, HashRequest] = LRUCache(MAX_HASH_DEPENDENT_CODE_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -83,19 +83,25 @@ class ExecutorLauncher:
         libraries = self._get_libraries(key[0], await self._code_store.get_directory(key))
         await self._get_template(key, environment, libraries)
 
-    def use_hash_secret(self, key: CodeKey) -> None:
-        """Fork the further executors of this code from a template that has its client's hash secret."""
-        self._hash_secret_by_code[key] = key[1].hash_secret
+    def advance_hash_stage(self, key: CodeKey, executor: ExecutorProcess) -> bool:
+        """Return whether `executor` has asked for the next stage, which the further executors of this code get."""
+        if not executor.status.needs_next_hash_stage or executor.hash_request.stage is HashStage.INDEPENDENT:
+            return False
+        request = HashRequest(HashStage(executor.hash_request.stage + 1), executor.status.import_digest)
+        if request.stage > self._hash_requests.get(key, HashRequest()).stage:
+            self._hash_requests[key] = request
+        return True
 
     async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Iterable[CodeKey]]) -> ExecutorProcess:
         user, code = key
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories(list_keys_in_use())
+        hash_request = self._hash_requests.get(key, HashRequest())
         environment, libraries = self._get_environment_key(key), self._get_libraries(user, directory)
         template = await self._get_template(key, environment, libraries)
         spare = None if libraries or environment.lock or environment.hash_secret else self._take_spare()
         executor = spare or await self._fork_executor(template, is_spare=False)
-        executor.libraries, executor.has_client_template = libraries, environment.hash_secret == code.hash_secret
+        executor.libraries, executor.hash_request = libraries, hash_request
         self._assigned = [*self._assigned, executor]
         try:
             await executor.assign_code(directory.path, user, code.hash_secret)
@@ -129,7 +135,8 @@ class ExecutorLauncher:
         return self._libraries_by_imports.setdefault((user, hash(directory.libraries)), declared)
 
     def _get_environment_key(self, key: CodeKey) -> EnvironmentKey:
-        return EnvironmentKey(key[0], key[1].requirements, self._hash_secret_by_code.get(key, b""))
+        has_secret = self._hash_requests.get(key, HashRequest()).stage is HashStage.CLIENT
+        return EnvironmentKey(key[0], key[1].requirements, key[1].hash_secret if has_secret else b"")
 
     async def _get_template(self, key: CodeKey, environment: EnvironmentKey, libraries: set[str]) -> TemplateProcess:
         user, templates = key[0], self.templates

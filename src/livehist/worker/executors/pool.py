@@ -21,7 +21,7 @@ from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.executor import failures
-from livehist.executor.protocol import FileRequest, ReadRemote, RunSpec, TemplateSettings
+from livehist.executor.protocol import FileRequest, HashStage, ReadRemote, RunSpec, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
@@ -268,9 +268,8 @@ class ExecutorPool:
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
-            if executor.status.needs_hash_secret and not executor.has_client_template:
-                self._launcher.use_hash_secret((run.user, run.job.code))
-                self._idle.discard_executors(lambda item, job_id: job_id == run.job.id and not item.has_client_template)
+            if self._launcher.advance_hash_stage((run.user, run.job.code), executor):
+                self._discard_idle_executors(run.job, executor.hash_request.stage)
                 continue
             self._reads.predictor.record_names(run.job, result.column_names)
             self._friend_reader.record_failures(spec, result.failures)
@@ -283,6 +282,9 @@ class ExecutorPool:
                     self._reads.schedule_transcoding(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
+
+    def _discard_idle_executors(self, job: Job, stage: HashStage) -> None:
+        self._idle.discard_executors(lambda item, job_id: job_id == job.id and item.hash_request.stage <= stage)
 
     async def _serve_request(
         self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest

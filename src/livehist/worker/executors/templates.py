@@ -50,6 +50,7 @@ class TemplateProcess:
         self.channel = AsyncChannel()
         self.pid = 0
         self.executor_count = 0
+        self.byte_count = 0  # When it became ready. A fork copies most of its parent's heap into huge pages.
         self._lock = asyncio.Lock()
 
     @property
@@ -87,7 +88,6 @@ class Templates:
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known once a template has started.
         self._settings = settings
-        self.byte_count = 0  # Of the base template.
         self._environment = environment
         self._interpreter_arguments = build_interpreter_arguments(hash_secret) if hash_secret else []
         self._base: tuple[subprocess.Popen[bytes], TemplateProcess] | None = None
@@ -95,8 +95,15 @@ class Templates:
         self._locks: defaultdict[frozenset[str], asyncio.Lock] = defaultdict(asyncio.Lock)
 
     @property
+    def byte_count(self) -> int:
+        return sum(template.byte_count for template in self._list_templates())
+
+    def _list_templates(self) -> list[TemplateProcess]:
+        return [*self._template_by_libraries.values(), *(self._base[1:] if self._base else ())]
+
+    @property
     def is_in_use(self) -> bool:
-        templates = [*self._template_by_libraries.values(), *(self._base[1:] if self._base else ())]
+        templates = self._list_templates()
         return any(item.executor_count for item in templates) or any(lock.locked() for lock in self._locks.values())
 
     async def get_template(self, libraries: frozenset[str] = frozenset()) -> TemplateProcess:
@@ -206,7 +213,7 @@ class Templates:
         self._base, template.pid = (process, template), process.pid
         await template.channel.send(settings)
         self.isolation = (await template.channel.receive(protocol.TemplateReady))[0].isolation
-        self.byte_count = sum(measure_process_memory(process.pid) or ())
+        template.byte_count = sum(measure_process_memory(process.pid) or ())
         return template
 
     async def _fork_template(self, libraries: frozenset[str]) -> TemplateProcess:
@@ -216,6 +223,7 @@ class Templates:
             with template.channel.peer_socket as peer:
                 template.pid = await base.fork_process(protocol.ForkTemplate(libraries), [peer.fileno()])
             await template.channel.receive(protocol.TemplateReady)
+            template.byte_count = sum(measure_process_memory(template.pid) or ())
         except BaseException:
             template.channel.close()
             raise

@@ -1,0 +1,11 @@
+# A file in a module's temporary directory was absent on workers
+
+**Found by** an independent model that tested the hash secret, set and random number changes.
+
+**Symptom.** The script wrote a scale factor there, and workers used the default.
+
+**Cause.** [Each executor has its own directory](bug-temporary_directory_of_module_is_the_clients.md), and nothing compared the contents.
+
+**Fix.** The submission is refused if the client's content differs from what a new import leaves.
+
+**Test.** `test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_refused` in tests/unit/test_client_state.py.
