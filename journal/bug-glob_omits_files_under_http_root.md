@@ -10,6 +10,9 @@
 - **Still open:** A root that mirrors every match may have further ones. The script's control requires a glob to succeed
   on such a mirror, and its server answers every request alike with and without a further file. So no rule can refuse the
   one and accept the other. That call warns.
+- **Objection:** A second model noted that this rests on the control, not on an impossibility: refusing every undeclared
+  HTTP root would close the gap. That is true, and takes one condition in `_check_mirror`. It was not done because it
+  fails that control, and would forbid relative globs in each `LocalCluster` that has an HTTP mirror as a site.
 - **Rejected:** Asking only for registered names, with a warning: a glob then returned a part of the files where it had
   failed before. WebDAV's `PROPFIND`: object stores and plain web servers lack it, so the refusal is needed anyway.
 - **Cost:** Beside an undeclared HTTP root with other data, globs must be absolute.

@@ -10,6 +10,7 @@
   refresh would then give every data set the last sample's files. An administrator's client would also send a local file
   of the owner's choice. Refusing a refresh without the list was rejected too: temporary lists are deleted, and a client
   that lacks the list has no edit to apply.
-- **Cost:** Catalog entries have version 5. Earlier entries do not know their lists until they are registered again. A
+- **Cost:** Catalog entries have version 5. Earlier entries do not know their lists until they are registered again, and
+  nothing in them tells a list's lines from patterns that were passed directly. A
   list that was reused needs `ignore_file_lists=True`.
 - **Test:** `tests/cluster/test_edited_file_lists.py`

@@ -8,7 +8,8 @@
   that a scan has found non-empty, which is stored, or if any registered data set has a file below it. This also covers
   mount points inside a root. Without any history, as in `run_local`, the glob fails if `/etc/fstab` or a systemd mount
   unit declares a file system on or above the empty directory and the mount table lacks it.
-- **No fix:** An undeclared mount point that was never seen with files. The kernel keeps no trace of a past mount, so it
+- **No fix:** An undeclared or `noauto` mount point that was never seen with files. A second model objected that the
+  first version also missed [declared ones](bug-glob_omits_root_below_unmounted_disk.md); those are now found. The kernel keeps no trace of a past mount, so it
   equals an empty directory in every attribute. Refusing all of those would refuse a job directory without output and
   every new worker's disk. A mount point with stray files is not recognized either, since a stale line of
   `/etc/fstab` above real data looks the same.

@@ -171,6 +171,7 @@ def test_http_root_is_asked_for_its_registered_files(tmp_path, monkeypatch, requ
             for call in (lambda: client.refresh_dataset("dy"), lambda: list_names(client, "*.root")):
                 with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
                     call()
+            assert [file.name for file in client.list_files("dy")] == ["a.root", "b.root"]
             server.edit_response = lambda *_: (403, {}, b"")
             assert list_names(client, tmp_path / "local/a.root") == ["a.root"]
             with pytest.raises(RegistrationError, match="cannot list storage root fnal"):
@@ -194,6 +195,12 @@ def test_glob_beside_an_http_root_needs_a_declaration(tmp_path, monkeypatch, req
             if has_only_replicas:
                 assert list_names(client, "*.root") == ["a[1].root"]
                 client.register_dataset("named", "b.root")
+                assert list_names(client, "*.root") == ["a[1].root", "b.root"]
+                client.delete_dataset("named")
+                copy_file(server.directory / "b.root", path := tmp_path / "local/b.root")
+                client.register_dataset("dy", "*.root")
+                path.unlink()
+                assert client.refresh_dataset("dy").file_count == 2
                 assert list_names(client, "*.root") == ["a[1].root", "b.root"]
             else:
                 with pytest.raises(RegistrationError, match="further matches under storage root fnal"):

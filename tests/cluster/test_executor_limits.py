@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import functools
+import mmap
 import multiprocessing
 import os
 import subprocess
@@ -64,7 +65,10 @@ def fill_detached_segments(segment_count, duration, events):
             return {ctypes.get_errno()}
         ctypes.memset(address := libc.shmat(segment_id, None, 0), 1, FILE_BYTES)
         libc.shmdt(ctypes.c_void_p(address))
-    time.sleep(duration)
+    with mmap.mmap(-1, segment_count * FILE_BYTES) as mapping:
+        for _ in range(segment_count):
+            mapping.write(bytes(FILE_BYTES))
+        time.sleep(duration)
     return {0}
 
 
@@ -92,12 +96,12 @@ def test_memory_files_count_or_are_unavailable(cluster):
         run_query(cluster, fill_memory_files)
 
 
-def test_detached_system_v_memory_counts(cluster):
+def test_detached_system_v_memory_adds_to_shared_mappings(cluster):
     if (result := run_query(cluster, fill_detached_segments, 2, 1)) == {errno.ENOSYS}:
         pytest.skip("without a mount namespace, executors have no System V shared memory")
     assert result == {0}
     with pytest.raises(livehist.LivehistError, match="memory limit"):
-        run_query(cluster, fill_detached_segments, 16, 20)
+        run_query(cluster, fill_detached_segments, 6, 20)
 
 
 @pytest.mark.parametrize(("kind", "exits"), [("group", False), ("orphan", False), ("orphan", True)])

@@ -108,11 +108,15 @@ def measure_private_bytes(pid: int) -> int:
     return 0
 
 
-def measure_segment_bytes(table_descriptor: int) -> int:
-    """Return the resident and swapped System V shared memory of the IPC namespace that opened `SEGMENT_TABLE_PATH`."""
+def measure_segment_bytes(table_descriptor: int) -> tuple[int, int]:
+    """Return the attached and detached System V memory of the IPC namespace that opened `SEGMENT_TABLE_PATH`."""
     with open(table_descriptor, "rb", 0, closefd=False) as file:
         file.seek(0)
-        return sum(int(field) for line in file.read().splitlines()[1:] for field in line.split()[-2:])
+        rows = [line.split() for line in file.read().splitlines()[1:]]
+    byte_counts = [0, 0]
+    for _key, _id, _mode, _size, _creator, _last_user, attach_count, *_, resident_bytes, swap_bytes in rows:
+        byte_counts[attach_count == b"0"] += int(resident_bytes) + int(swap_bytes)
+    return byte_counts[0], byte_counts[1]
 
 
 def list_pids_by_group() -> defaultdict[int, list[int]]:

@@ -113,13 +113,15 @@ class ExecutorProcess:
     def measure_memory(self) -> int:
         """Update and return `memory_bytes`: what the executor and its children have allocated since the fork."""
         if self._pid is not None and (memory := measure_process_memory(self._pid)) is not None:
-            file_bytes = self._memory_file_bytes
+            file_bytes, detached_bytes = self._memory_file_bytes, 0
             if self._shared_memory_descriptor is not None:
                 usage = os.fstatvfs(self._shared_memory_descriptor)
                 file_bytes += (usage.f_blocks - usage.f_bfree) * usage.f_frsize
             if self._segment_table_descriptor is not None:
-                file_bytes += measure_segment_bytes(self._segment_table_descriptor)
-            shared_bytes = max(memory.shared_bytes, file_bytes)  # Files may be mapped too, so a sum could count twice.
+                attached_bytes, detached_bytes = measure_segment_bytes(self._segment_table_descriptor)
+                file_bytes += attached_bytes
+            # Files may be mapped too, so a sum could count twice.
+            shared_bytes = max(memory.shared_bytes, file_bytes) + detached_bytes
             self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
         return self.memory_bytes
 
