@@ -122,7 +122,8 @@ def test_worker_that_cannot_set_the_secret_refuses(project, monkeypatch):
 
 
 @requires_random_secret
-def test_library_template_counts_toward_the_memory_of_its_environment(project):
+def test_library_template_counts_toward_the_memory_of_its_environment(project, monkeypatch):
+    monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: b"\2" * HASH_SECRET_BYTES)  # A new one.
     source = f"{HEADER}NAMES = list(set(LETTERS))\ndef process(events): return NAMES"
     project.compute_outputs(project.load_module(source))
     pool = run._get_local_pool(os.getpid())._pool
