@@ -5,7 +5,7 @@
 - **Cause:** It needed every worker of every site to fail twice, but nothing sent the chunk to a worker or site that had
   not failed. Once a backoff expired, the placement preferred the same ones again.
 - **Fix:** After a failure, chunks go to workers, and then sites, that have not failed yet. A site reports an error and
-  returns its chunks once all its workers have failed, or at least three over 10 s while no other has a chunk. Only the
+  returns its chunks once all its workers have failed, or at least three over 120 s while no other has a chunk. Only the
   leader applies `unavailable_timeout`, so the sites' timeouts no longer add up.
-- **Cost:** A query with one chunk tries about 20 workers of each site, not all.
+- **Limit:** A query with one chunk tries only as many workers of each site as fit in those 120 s and the later rounds.
 - **Test:** `test_query_with_fewer_chunks_than_workers_fails`, `test_chunk_reaches_the_only_worker_that_can_start_it`

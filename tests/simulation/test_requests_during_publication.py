@@ -6,14 +6,22 @@ import pytest
 
 from livehist.master.derived.publisher import Publisher
 from livehist.master.queries.committer import MAX_STOPPED_PUBLICATION_SECONDS
+from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.table import QueryTable
 from livehist.model.queries import Status
 from tests.simulation.scenario import DERIVED_SEEDS
 from tests.simulation.scripted import run_script
 
 
-def test_query_that_has_published_its_skim_completes_although_a_new_leader_gets_a_cancellation(monkeypatch):
-    publish_datasets, published_ids = Publisher.publish_datasets, []
+@pytest.mark.parametrize("plan_seconds", [0, 10])
+def test_query_that_has_published_its_skim_completes_although_a_new_leader_gets_a_cancellation(
+    monkeypatch, plan_seconds
+):
+    publish_datasets, load_plan, published_ids = Publisher.publish_datasets, QueryRunner._load_plan, []
+
+    async def load_plan_slowly(runner, committer):
+        await asyncio.sleep(plan_seconds)
+        await load_plan(runner, committer)
 
     async def publish_slowly(publisher, query, job, is_interrupted):
         await asyncio.sleep(5)
@@ -24,6 +32,7 @@ def test_query_that_has_published_its_skim_completes_although_a_new_leader_gets_
 
     async def cancel_during_failover(script):
         await script.wait_until(lambda: published_ids, 60)
+        monkeypatch.setattr(QueryRunner, "_load_plan", load_plan_slowly)
         script.world.hosts["m0"].process.kill()
         script.cluster.start_host(script.world.hosts["m0"])
         await script.wait_until(script.start_request("cancel").done, 30)

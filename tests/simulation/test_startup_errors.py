@@ -38,14 +38,14 @@ def test_query_with_fewer_chunks_than_workers_fails(monkeypatch, worker_count, a
     )
 
 
-@pytest.mark.parametrize("working_index", [0, 7, 15])
-def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_index):
+@pytest.mark.parametrize(("working_index", "attempt_seconds"), [(0, 0.5), (15, 0.5), (3, 6), (7, 6)])
+def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_index, attempt_seconds):
     async def wait_for_end(script):
         assert await script.wait_for_status(timeout=60) is Status.COMPLETE
 
     workers = list_workers(["s0", "s1"], 8)
     del workers[working_index]
-    run_one_chunk(monkeypatch, wait_for_end, 0.5, ["s0", "s1"], 8, workers)
+    run_one_chunk(monkeypatch, wait_for_end, attempt_seconds, ["s0", "s1"], 8, workers)
 
 
 @pytest.mark.parametrize("recovery_seconds", [15, 30, 45])

@@ -4,7 +4,7 @@ import pytest
 
 from livehist.model.control_messages import Backlog, JobEvents, JobReport
 from livehist.model.queries import Status, Usage
-from livehist.submaster.startup_failures import MIN_FAILURE_SECONDS, SITE_ERROR_SECONDS, StartupFailures
+from livehist.submaster.startup_failures import MAX_SEARCH_SECONDS, SITE_ERROR_SECONDS, StartupFailures
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT
 from tests.unit.test_failed_readers import TIMEOUT_SECONDS, ScriptedCluster
 
@@ -37,7 +37,7 @@ def test_startup_error_of_a_site_expires():
 def test_site_has_no_error_while_a_worker_that_has_not_failed_runs_a_chunk(busy_workers, has_failed):
     failures = StartupFailures()
     for index, worker in enumerate("abc"):
-        failures.record_failure(worker, now := index * MIN_FAILURE_SECONDS)
+        failures.record_failure(worker, now := index * MAX_SEARCH_SECONDS)
     assert failures.has_round_failed(list("abcd"), busy_workers, now) == has_failed
 
 

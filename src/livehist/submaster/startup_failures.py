@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 MIN_BACKOFF_SECONDS = 0.5
 MAX_BACKOFF_SECONDS = 8.0
-ROTATION_SECONDS = 2.0  # For this long after a failure, chunks go only to workers that have not failed in the round.
+ROTATION_SECONDS = 2.0  # For this long after a failure, chunks go only to the workers that are next in turn.
 SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again.
 MIN_FAILURE_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
 MIN_FAILED_WORKER_COUNT = 3
+MAX_SEARCH_SECONDS = 120.0  # Until then, a site has no error while one of its workers has not been tried.
 
 
 class _Failure(NamedTuple):
@@ -46,12 +47,14 @@ class StartupFailures:
         if not self._by_worker:
             return workers
         if now < self._failed_at + ROTATION_SECONDS:
-            workers = [name for name in workers if name not in self._round] or workers
+            workers = self._list_untried(workers) or [name for name in workers if name not in self._round] or workers
         return [name for name in workers if not self._is_in_backoff(name, now)]
 
     def has_round_failed(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> bool:
         """Return whether all `workers` have failed. A job with few chunks stops at several, unless another is busy."""
         if now - self._failing_since < MIN_FAILURE_SECONDS or not all(map(self._round.__contains__, busy_workers)):
+            return False
+        if now - self._failing_since < MAX_SEARCH_SECONDS and self._list_untried(workers):
             return False
         has_lasted = now - min(self._round.values(), default=now) >= MIN_FAILURE_SECONDS
         return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.keys() >= set(workers)
@@ -62,6 +65,11 @@ class StartupFailures:
 
     def get_site_error(self, now: float) -> str | None:
         return self._error if now < self._error_deadline else None
+
+    def _list_untried(self, workers: Collection[str]) -> list[str]:
+        """Return those of `workers` that have not failed since the site's last attempted chunk."""
+        failed = {name for name, failure in self._by_worker.items() if failure.last_at >= self._failing_since}
+        return [name for name in workers if name not in failed]
 
     def _is_in_backoff(self, worker: str, now: float) -> bool:
         if (failure := self._by_worker.get(worker)) is None:

@@ -123,6 +123,7 @@ class Committer:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
+            await self._wait_for_plan_if_published()
             if self._end_command is not None and self._end_command.status is Status.STOPPED:
                 await self._flush_finished_chunks()
             is_idle = not (self._batches or self._is_ending() or self._has_outdated_plan())
@@ -209,6 +210,13 @@ class Committer:
                 delay = None
             await self._wait_for_wakeup(delay)
         self._queue.release(self._wakeup)  # The last commit does not wait.
+
+    async def _wait_for_plan_if_published(self) -> None:
+        """A new leader needs the plan to complete a query that was told to end after its publication."""
+        while not self.job.has_plan and self._end_command and self._publisher.list_published_names(self.query):
+            if get_time() >= self._end_requested_at + MAX_STOPPED_PUBLICATION_SECONDS:
+                return
+            await self._wait_for_wakeup(LOAD_RETRY_SECONDS)
 
     async def _flush_finished_chunks(self) -> None:
         """Stop granting chunks, and wait for one epoch, so that a stopped query keeps what its workers have done."""
