@@ -19,3 +19,4 @@ worker cannot read for an untraceable process.
 `requirements=`, and on a worker without mount namespaces.
 
 **Test.** `test_detached_system_v_memory_adds_to_shared_mappings`, and `tests/unit/test_executor_memory_kinds.py`.
+`test_files_in_memory_add_to_anonymous_shared_mappings` shows the remainder, as an expected failure.
