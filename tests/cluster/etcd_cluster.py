@@ -48,7 +48,7 @@ class EtcdCluster:
         self.gateways = {name: EtcdGateway(peer.endpoint, self.ssl_context) for name, peer in self.peers.items()}
         self.stores = []
         self.store = self.create_store("abc")
-        self.tasks = {}
+        self.members, self.tasks = {}, {}
         self.saved_entries = {}
         self.key_indices = itertools.count()
 
@@ -67,7 +67,7 @@ class EtcdCluster:
     def start_members(self, names):
         for name in names:
             member = EtcdMember(name, list(self.peers.values()), self.directory / name, self.tls, **self.member_options)
-            self.tasks[name] = asyncio.create_task(member.run())
+            self.members[name], self.tasks[name] = member, asyncio.create_task(member.run())
 
     async def stop_members(self, names):
         for name in names:

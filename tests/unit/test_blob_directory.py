@@ -3,7 +3,7 @@ import errno
 import os
 import stat
 import threading
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -91,8 +91,8 @@ def test_small_write_does_not_wait_for_bulk_writes(store, monkeypatch):
     assert results == [True] * 11
 
 
-def test_blob_is_not_deleted_before_the_admission(tmp_path):
-    store = blobs.DirectoryBlobStore(tmp_path, Mock(side_effect=[False, True]))
+def test_blob_is_not_deleted_without_a_quorum_of_its_own_cluster(tmp_path):
+    store = blobs.DirectoryBlobStore(tmp_path, AsyncMock(side_effect=[False, True]))
     asyncio.run(store.write("name", [b"content"]))
     for expected_names in (["name"], []):
         asyncio.run(store.delete(["name"]))

@@ -34,7 +34,7 @@ class OpenedStore(NamedTuple):
     services: list[Callable[[], Coroutine[Any, Any, None]]]
     run_renewals: RenewalRunner | None = None
     can_vote: Callable[[], Awaitable[bool]] | None = None
-    is_admitted: Callable[[], bool] = lambda: True
+    has_own_quorum: Callable[[], Awaitable[bool]] | None = None
 
 
 async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -> OpenedStore:
@@ -45,7 +45,7 @@ async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -
         member = _create_etcd_member(config.name, config.etcd, path)
         resources.push_async_callback((member_store := member.create_store()).close)
         run_renewals = functools.partial(_run_renewals_in_thread, member.create_store)
-        return OpenedStore(member_store, [member.run], run_renewals, member.can_vote, member.is_admitted)
+        return OpenedStore(member_store, [member.run], run_renewals, member.can_vote, member.has_own_quorum)
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)
         resources.push_async_callback((external_store := create_store()).close)

@@ -10,7 +10,7 @@ import re
 import struct
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -39,12 +39,12 @@ SCRUB_PAUSE_SECONDS = 3600.0
 class DirectoryBlobStore:
     """Implements `BlobStore`. One instance owns `directory`.
 
-    Until `is_admitted`, the leader may be that of another cluster, so `delete` has no effect. A leader repeats it.
+    Unless `has_own_quorum`, the leader may be another cluster's, so `delete` has no effect. A leader repeats it.
     """
 
-    def __init__(self, directory: Path | str, is_admitted: Callable[[], bool] = lambda: True) -> None:
+    def __init__(self, directory: Path | str, has_own_quorum: Callable[[], Awaitable[bool]] | None = None) -> None:
         self._directory = Path(directory)
-        self._is_admitted = is_admitted
+        self._has_own_quorum = has_own_quorum
         # A stalled disk must not occupy the event loop's default executor.
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-store")
         self._bulk_executor = ThreadPoolExecutor(_THREAD_COUNT, "bulk-writes")
@@ -63,7 +63,7 @@ class DirectoryBlobStore:
 
     async def delete(self, names: Sequence[str]) -> None:
         """Delete the blobs that exist. A deleted blob may reappear after a power loss."""
-        if self._is_admitted():
+        if self._has_own_quorum is None or await self._has_own_quorum():
             await asyncio.wrap_future(self._executor.submit(self._delete_blobs, list(map(self._get_path, names))))
 
     async def list_names(self) -> list[str]:

@@ -35,6 +35,7 @@ class MemberState(Struct, frozen=True):
     counters: dict[str, int] = {}  # by member name
     applied_index: int = 0  # of an entry that the log must have
     cluster_id: str | None = ""  # None while it is unknown. A cluster from before version 3 keeps the default.
+    etcd_cluster_id: str = ""  # as the member's own etcd has last reported it
 
     def get_cluster_id(self) -> str | None:
         """An empty disk may still join any cluster."""

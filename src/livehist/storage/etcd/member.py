@@ -84,15 +84,19 @@ class EtcdMember:
         self._next_warning_time = 0.0
         self._log_position = (0, 0)
         self._is_running = False
-        self._is_admitted = False
 
-    def is_admitted(self) -> bool:
-        """Return whether this disk is known to belong to the cluster whose leader this master follows."""
-        return self._is_admitted
+    async def has_own_quorum(self) -> bool:
+        """Return whether this disk's cluster has a quorum, with or without this member. No other can have one then."""
+        with contextlib.suppress(UnavailableError):
+            if self._state_file.state.etcd_cluster_id:
+                await self._store.get(_BARRIER_KEY)
+                return True
+        return False
 
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
-        return MemberStore([member.endpoint for member in (self._member, *self._peers)], self._client_context)
+        endpoints = [member.endpoint for member in (self._member, *self._peers)]
+        return MemberStore(endpoints, self._client_context, lambda: self._state_file.state.etcd_cluster_id)
 
     async def can_vote(self) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -137,7 +141,7 @@ class EtcdMember:
             try:
                 await self._reconcile_phase()
                 arguments = await self._prepare_start()
-                self._is_running = self._is_admitted = True
+                self._is_running = True
                 try:
                     await self._run_process(arguments)
                 finally:
@@ -386,6 +390,8 @@ class EtcdMember:
             try:
                 # etcd answers only once it has applied an entry that it proposed after its start.
                 status = await self._local_gateway.call("maintenance/status", {})
+                if (cluster_id := status["header"]["cluster_id"]) != self._state_file.state.etcd_cluster_id:
+                    await self._state_file.update_state(etcd_cluster_id=cluster_id)
                 if not is_voter and not status.get("isLearner"):
                     await self._record_voter()
                     is_voter = True

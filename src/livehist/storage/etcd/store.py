@@ -5,7 +5,7 @@ import base64
 import contextlib
 import io
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import Any
 
@@ -31,9 +31,15 @@ class _NotDeliveredError(UnavailableError):
 
 
 class EtcdGateway:
-    """Calls the JSON gateway of the etcd member at `endpoint`, which is "host:port"."""
+    """Calls the JSON gateway of the etcd member at `endpoint`, which is "host:port".
 
-    def __init__(self, endpoint: str, ssl_context: ssl.SSLContext | None) -> None:
+    Unless `get_cluster_id` returns "", a response with another cluster ID counts as a failure.
+    """
+
+    def __init__(
+        self, endpoint: str, ssl_context: ssl.SSLContext | None, get_cluster_id: Callable[[], str] = str
+    ) -> None:
+        self._get_cluster_id = get_cluster_id
         self._url = f"{'https' if ssl_context else 'http'}://{endpoint}"
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
@@ -61,7 +67,10 @@ class EtcdGateway:
             raise error_type(f"etcd at {self._url} answered {method} with status {status}: {content[:200]!r}")
         duration = get_time() - start_time
         self._timeout = min(max(3 * duration, self._timeout / 2, _MIN_TIMEOUT_SECONDS), _MAX_TIMEOUT_SECONDS)
-        return msgspec.json.decode(content)
+        response = msgspec.json.decode(content)
+        if (cluster_id := self._get_cluster_id()) and response["header"].get("cluster_id") != cluster_id:
+            raise UnavailableError(f"etcd at {self._url} belongs to another cluster than {cluster_id}")
+        return response
 
     async def close(self) -> None:
         if self._session is not None:
@@ -84,8 +93,10 @@ class EtcdGateway:
 class EtcdStore:
     """Implements `MetadataStore`. Uses the first of `endpoints` ("host:port") whenever it answers."""
 
-    def __init__(self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
-        self._gateways = [EtcdGateway(endpoint, ssl_context) for endpoint in endpoints]
+    def __init__(
+        self, endpoints: Sequence[str], ssl_context: ssl.SSLContext | None, get_cluster_id: Callable[[], str] = str
+    ) -> None:
+        self._gateways = [EtcdGateway(endpoint, ssl_context, get_cluster_id) for endpoint in endpoints]
         self._active_index = 0
         self._page_limits: dict[str, int] = {}  # By prefix, while a larger page of it has failed.
         self._failback: asyncio.Task[None] | None = None
