@@ -129,6 +129,19 @@ def test_numba_helper_that_is_an_argument_is_checked_and_has_current_values():
         call_first([get_item], values, 2)
 
 
+FACTOR_BY_YEAR = {2018: 2.0}
+
+
+def test_numba_helper_that_is_an_argument_can_read_a_dict_in_object_mode():
+    @numba.njit
+    def scale_number(number):
+        with numba.objmode(result="float64"):
+            result = FACTOR_BY_YEAR[2018] * number
+        return result
+
+    assert livehist.jit(lambda helper: helper(3.0))(scale_number) == 6
+
+
 def test_numba_helper_can_hash_and_call_python():
     @numba.njit
     def hash_number(number):

@@ -236,3 +236,27 @@ def test_profile_whose_squares_overflow_is_refused_by_name(tmp_path):
 def test_hadd_merges_an_rntuple_with_a_dot_or_space_in_a_name(tmp_path, hadd_path, name, field):
     outputs = {name: Column(ak.Array([[{field: 1.5}]])), "count": 1}
     assert merge_exports(tmp_path, hadd_path, [outputs, outputs])["count"].values().item() == 2
+
+
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+@pytest.mark.parametrize("rows", [[3, 4], [3, None]])
+def test_hadd_keeps_the_rows_beside_an_empty_column_without_a_type(tmp_path, hadd_path, rows):
+    columns = [Column(ak.Array(items)) for items in ([], rows, [], rows)]
+    merged = merge_exports(tmp_path, hadd_path, [{"all": column, "signal": {"events": column}} for column in columns])
+    nested_name = "livehist%2Fmergeable%2Fsignal%2Fevents" if None in rows else "signal/events"
+    assert [merged[name].arrays()["values"].tolist() for name in ("all", nested_name)] == [2 * rows] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hadd_loses_rows_beside_empty_column.md")
+def test_hadd_keeps_the_rows_of_a_column_whose_type_differs_between_exports(tmp_path, hadd_path):
+    outputs_of_files = [{"signal": {"events": Column(np.array(rows))}} for rows in ([], [3, 4])]
+    assert merge_exports(tmp_path, hadd_path, outputs_of_files)["signal/events"].num_entries == 2
+
+
+def test_slices_do_not_depend_on_the_number_of_fixed_categories(tmp_path, hadd_path):
+    def fill_histogram(labels):
+        new = hist.Hist.new.StrCat(labels).StrCat(["signal", "control"]).Reg(1, 0, 1).Reg(1, 0, 1)
+        return {"x": new.Double().fill("a", "signal", 0.5, 0.5)}
+
+    merged = merge_exports(tmp_path, hadd_path, [fill_histogram(["a"]), fill_histogram(["a", "b", "c"])])
+    assert merged["x/a"].values().sum() == 2

@@ -297,6 +297,26 @@ def test_descending_axis_is_shown_ascending():
     assert (message["y"]["edges"], message["series"][0]["values"]) == ([0, 1, 2], [3, 4, 0, 0])
 
 
+def test_flow_of_a_descending_axis_is_that_of_the_drawn_one():
+    assert fetch_slice(hist.Hist.new.Reg(2, 2, 0).Double().fill([5]))[1]["series"][0]["flow"] == [0, 1]
+
+
+def test_flow_of_a_profile_counts_entries():
+    profile = hist.Hist.new.Reg(1, 0, 1).Mean().fill([5, 5], sample=[7, 9])
+    assert fetch_slice(profile)[1]["series"][0]["flow"] == [0, 2]
+
+
+@pytest.mark.parametrize(("filled", "shown"), [("up", "nominal"), ("nominal", "down")])
+def test_varied_data_are_not_copied_in_a_sparse_region(filled, shown):
+    variations = ["nominal", "up", "down", "top_pt"]
+    histogram = (
+        hist.Hist.new.StrCat(["dy", "muons"]).StrCat(["tight", "loose"]).StrCat(variations).Reg(1, 0, 1).Weight()
+    )
+    histogram.fill("muons", "loose", variations[:3], 0.5).fill("muons", "tight", filled, 0.5)
+    _, message = fetch_slice(histogram, ("series", Category("tight"), Category(shown), "x"))
+    assert (message["series"][1]["values"], message["series"][1]["is_nominal"]) == ([0], False)
+
+
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 

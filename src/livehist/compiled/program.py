@@ -234,9 +234,14 @@ def _copy_numba_helper(dispatchers: dict[Any, Any], value: Any) -> Any:
     return dispatchers[value]
 
 
-@cachetools.cached(
-    cachetools.LRUCache(256), key=lambda helper: (helper, Program(helper.py_func).key), lock=threading.Lock()
-)
+def _describe_helper_argument(helper: Any) -> Any:
+    try:
+        return helper, Program(helper.py_func).key
+    except TypeError:  # An `objmode` block may use any global. Other values then stay as in numba's own compilation.
+        return helper, None
+
+
+@cachetools.cached(cachetools.LRUCache(256), key=_describe_helper_argument, lock=threading.Lock())
 def copy_helper_argument(helper: Any) -> Any:
     """Return the checked copy of a `numba.njit` argument. It is reused, since its identity is its numba type."""
     return _copy_numba_helper({}, helper)

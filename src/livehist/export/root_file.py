@@ -53,8 +53,10 @@ def _needs_third_labels(axes: Sequence[Any]) -> bool:
 
 
 def _rank_split_axis(axis: Any) -> tuple[bool, int]:
-    """The size of a growing axis depends on the data, and exports that hadd adds must be split alike."""
-    return not _has_labels(axis), 0 if axis.traits.growth else axis.size
+    """The number of categories, or of a growing axis's bins, varies between exports, which must be split alike."""
+    if _has_labels(axis):
+        return False, int(not axis.traits.growth)
+    return True, 0 if axis.traits.growth else axis.size
 
 
 def _label_overflow_bins(axes: Sequence[Any], bins: Any) -> list[Any]:

@@ -71,6 +71,12 @@ def _is_branch_type(item_type: Any) -> bool:
     return isinstance(item_type, ak.types.NumpyType) and not item_type.parameter("__array__")
 
 
+def _has_unknown_type(values: Any) -> bool:
+    layouts: list[Any] = []
+    ak.transform(lambda layout, **_: layouts.append(layout), ak.Array(values), return_value="none")
+    return any(layout.is_unknown for layout in layouts)
+
+
 def _replace_unwritable_type(layout: Any, **_: Any) -> Any:
     """Widen float16, and give a type to lists that are all empty."""
     if layout.is_numpy and layout.dtype == "float16":
@@ -100,7 +106,9 @@ class TableWriter:
         self.copy_names: list[str] = []
 
     def write_table(self, name: str, values: Any) -> None:
-        """Write one entry per item of `values`."""
+        """Write one entry per item of `values`. A table without rows or type is omitted: hadd would impose its type."""
+        if not len(values) and _has_unknown_type(values):
+            return
         records = ak.transform(_replace_unwritable_type, ak.Array(values))
         if not isinstance(records.type.content, ak.types.RecordType):
             records = ak.Array({"values": records})

@@ -6,6 +6,7 @@ Such a factory travels as the digest of its code, which the client finds in its 
 import copy
 import functools
 import hashlib
+import operator
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -67,7 +68,10 @@ class InstanceFactory:
 
 
 def _replace_factories(value: Any, replace_factory: Callable[[Any], Any], depth: int = 0) -> Any:
-    """Return `value`, or a copy if a factory changes in it or in the dicts below it."""
+    """Return `value`, or a copy if a factory changes in it or in the dicts, lists and tuples below it."""
+    if depth <= MAX_NESTING_DEPTH and type(value) in (list, tuple):
+        items = [_replace_factories(item, replace_factory, depth + 1) for item in value]
+        return value if all(map(operator.is_, items, value)) else type(value)(items)
     if depth > MAX_NESTING_DEPTH or not issubclass(type(value), dict) or has_own_addition(type(value)):
         return value
     changes = {}
@@ -85,7 +89,7 @@ def _replace_factories(value: Any, replace_factory: Callable[[Any], Any], depth:
     return value
 
 
-def detach_factories(attributes: dict[str, Any], value_class: type) -> Any:
+def detach_factories(state: Any, value_class: type) -> Any:
     """Replace each factory that is code of `value_class` and refers only to an instance of it."""
 
     def detach_factory(factory: Any) -> Any:
@@ -100,10 +104,10 @@ def detach_factories(attributes: dict[str, Any], value_class: type) -> Any:
         is_known = type(owner) is value_class and (digest := _compute_digest(code)) in _index_functions(value_class)
         return InstanceFactory(digest) if is_known else factory
 
-    return _replace_factories(attributes, detach_factory)
+    return _replace_factories(state, detach_factory)
 
 
-def attach_factories(attributes: dict[str, Any], instance: Any) -> Any:
+def attach_factories(state: Any, instance: Any) -> Any:
     """Invert `detach_factories`. A factory is dropped if its code has been edited since."""
 
     def attach_factory(factory: Any) -> Any:
@@ -111,4 +115,4 @@ def attach_factories(attributes: dict[str, Any], instance: Any) -> Any:
             return factory
         return InstanceFactory(factory.digest, instance) if factory.digest in _index_functions(type(instance)) else None
 
-    return _replace_factories(attributes, attach_factory)
+    return _replace_factories(state, attach_factory)

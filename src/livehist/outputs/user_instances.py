@@ -16,6 +16,7 @@ import numpy as np
 
 from livehist.errors import OutputError
 from livehist.model.user_classes import list_user_bases
+from livehist.outputs.conversion.known_classes import get_class_name
 from livehist.outputs.instance_factories import attach_factories, detach_factories
 
 ClassName = tuple[str, str]  # Module and name. Shipping a class by value does not preserve its qualified name.
@@ -66,7 +67,7 @@ def _create_instance(value_class: Any, contents: Any) -> Any:
         return contents.view(value_class)
     if base in _IMMUTABLE_BASES:
         return base.__new__(value_class, contents)
-    instance = base.__new__(value_class)
+    contents = attach_factories(contents, instance := base.__new__(value_class))
     base.__init__(instance, *([contents.default_factory] if base is defaultdict else []), contents)
     return instance
 
@@ -90,7 +91,7 @@ def get_state(instance: Any) -> tuple[Any, ...]:
     except TypeError:
         raise OutputError("it keeps its state in an extension type") from None
     if contents is None and hasattr(instance, "__setstate__"):
-        return None, instance.__getstate__()
+        return None, detach_factories(instance.__getstate__(), type(instance))
     attributes = dict(getattr(instance, "__dict__", {}))
     if contents is None and isinstance(state := instance.__getstate__(), dict):
         attributes = dict(state)
@@ -98,7 +99,9 @@ def get_state(instance: Any) -> tuple[Any, ...]:
         for name, member in vars(base).items():
             if isinstance(member, MemberDescriptorType) and hasattr(instance, name):
                 attributes[name] = getattr(instance, name)
-    return contents, detach_factories(attributes, type(instance))
+    if isinstance(contents, defaultdict) and contents.default_factory and not get_class_name(contents.default_factory):
+        del attributes["default_factory"]  # It is not plain data, but travels with `contents`.
+    return detach_factories(contents, type(instance)), detach_factories(attributes, type(instance))
 
 
 def restore_instance(value_class: type, contents: Any, attributes: Any, factory_name: str | None = None) -> Any:
@@ -108,7 +111,7 @@ def restore_instance(value_class: type, contents: Any, attributes: Any, factory_
         return getattr(value_class, factory_name)(*attributes)
     instance = _create_instance(value_class, contents)
     if contents is None and hasattr(instance, "__setstate__"):
-        instance.__setstate__(attributes)
+        instance.__setstate__(attach_factories(attributes, instance))
     else:
         for name, value in attach_factories(attributes, instance).items():
             object.__setattr__(instance, name, value)

@@ -1,5 +1,6 @@
 """The part of one histogram that a plot shows: what the master slices, and what is left to do on the client."""
 
+import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -14,6 +15,7 @@ from livehist.web.measured_data import DataClassifier
 from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
 
+MAX_SLICE_BIN_COUNT = 1_000_000
 KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents`.
 
 
@@ -39,7 +41,8 @@ class MemberSelection:
     """`selection` is None if the member lacks a selected category, so that it contributes nothing.
 
     The master also keeps the data set axis, whose bins are scaled differently. For measured data, which have no
-    variations, it keeps the axis of a selected variation too. Simulation always shows the selected category.
+    variations, it keeps the axis of a selected variation too, and if possible the regions, since only all of them show
+    whether the data are varied. Simulation always shows the selected category.
     """
 
     def __init__(self, plot: Plot, member: Member, roles: Sequence[AxisRole], classifier: DataClassifier) -> None:
@@ -55,12 +58,13 @@ class MemberSelection:
         self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.dataset, label)]
         self._variation_indexes: list[int] = []
         self._reductions: list[Any] = [self._resolve_role(index, role) for index, role in enumerate(roles)]
-        self._fetched_indexes = [
-            index
-            for index in range(len(roles))
-            if index in (*self._shown_indexes, *self._variation_indexes, plot.dataset_axis)
-            or (index == plot.sample_axis and self._variation_indexes)
-        ]
+        fetched_indexes = {*self._shown_indexes, *self._variation_indexes, plot.dataset_axis}
+        if self._variation_indexes:
+            fetched_indexes.add(plot.sample_axis)
+            unsummed_indexes = fetched_indexes | {index for index, role in enumerate(roles) if role != "sum"}
+            sizes = (axis["size"] for index, axis in enumerate(member.description["axes"]) if index in unsummed_indexes)
+            fetched_indexes = unsummed_indexes if math.prod(sizes) <= MAX_SLICE_BIN_COUNT else fetched_indexes
+        self._fetched_indexes = [index for index in range(len(roles)) if index in fetched_indexes]
         axes: Any = tuple(
             "keep" if index in self._fetched_indexes else item for index, item in enumerate(self._reductions)
         )
@@ -111,9 +115,8 @@ class MemberSelection:
             if has_errors:
                 errors[np.ix_(*bins)] = np.sqrt(self._select_shown_bins(histogram, histogram.variances(flow=True)))
             values[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.values(flow=True))
-            if self._plot.is_additive:
-                contents.flow[bins[0]] = self._compute_flow(histogram)
-            else:
+            contents.flow[bins[0]] = self._compute_flow(histogram)
+            if not self._plot.is_additive:
                 is_absent[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.counts(flow=True) == 0)
         return contents if has_errors else contents._replace(errors=None)
 
@@ -141,13 +144,15 @@ class MemberSelection:
         for axis_index in self._variation_indexes:
             histogram, selected_bin = histogram.copy(), self._reductions[axis_index]
             has_category = Category(self._list_categories(axis_index)[selected_bin]) == self._roles[axis_index]
+            categories = self._list_categories(axis_index)
+            shifted_bins = {index for index, label in enumerate(categories) if not list_unshifted_categories([label])}
             positions = [
                 -1 if index is None else self._fetched_indexes.index(index) for index in (sample_axis, axis_index)
             ]
             cells_by_sample = np.moveaxis(np.asarray(histogram.view(flow=True))[..., None], positions, (0, 1))
             for sample_bin, cells in enumerate(cells_by_sample):
                 filled_bins = np.flatnonzero((cells != np.zeros((), cells.dtype)).reshape(len(cells), -1).any(axis=1))
-                if sample_bin in self._data_bins and len(filled_bins) == 1:
+                if sample_bin in self._data_bins and len(filled_bins) == 1 and filled_bins[0] not in shifted_bins:
                     cells[selected_bin] = cells[filled_bins[0]]
                     is_nominal[sample_bin] |= filled_bins[0] != selected_bin or not has_category
                 elif not has_category:
@@ -169,13 +174,16 @@ class MemberSelection:
         return self._order_dimensions(array[*ranges])
 
     def _compute_flow(self, histogram: Any) -> NDArray[Any]:
-        """A bin that is outside two axes counts for the first."""
-        values = self._order_dimensions(histogram.values(flow=True))
+        """A bin that is outside two axes counts for the first. For means, the flow is the number of entries."""
+        get_sums = histogram.values if self._plot.is_additive else histogram.counts
+        values = self._order_dimensions(get_sums(flow=True))
         flow = np.zeros((len(values), 2))
         for dimension, index in enumerate(self._shown_indexes, start=self._series_index is None):
             lower, values, upper = np.split(values, self._get_shown_range(histogram, index), axis=dimension)
             if dimension:
-                flow += np.stack([part.sum(axis=tuple(range(1, part.ndim))) for part in (lower, upper)], axis=1)
+                edges = histogram.axes[sorted(self._shown_indexes).index(index)].edges
+                parts = (upper, lower) if edges[0] > edges[-1] else (lower, upper)  # It is drawn ascending.
+                flow += np.stack([part.sum(axis=tuple(range(1, part.ndim))) for part in parts], axis=1)
             else:
                 flow = flow[: len(values)]
         return flow

@@ -15,9 +15,8 @@ from livehist.model.client_messages import OutputSelection
 from livehist.outputs.nodes.selection import to_path_key
 from livehist.web.plots import MAX_SERIES_COUNT, PlotCatalog
 from livehist.web.protocol import SliceRequest
-from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection
+from livehist.web.selection import KEPT_ROLES, MAX_SLICE_BIN_COUNT, Contents, MemberSelection
 
-MAX_SLICE_BIN_COUNT = 1_000_000
 MAX_TABLE_NUMBER_COUNT = 10_000
 _NO_ENTRIES_MESSAGE = "This slice has no entries yet."
 
@@ -161,7 +160,7 @@ def _build_series(part: MemberSelection, category: str, contents: Contents, inde
 
 def _has_entries(series: dict[str, Any], is_additive: bool) -> bool:
     numbers = (*series["values"], *(series["errors"] or ()), *series["flow"])
-    return any(numbers) if is_additive else any(value is not None for value in series["values"])
+    return any(numbers) or (not is_additive and any(value is not None for value in series["values"]))
 
 
 def _omit_empty_series(message: dict[str, Any], is_additive: bool) -> dict[str, Any]:

@@ -143,6 +143,15 @@ def test_cut_flow_with_nan_has_no_percentages(extreme_page):
     assert show_card(extreme_page, "nan cuts").locator("td").all_text_contents() == ["all", "10", "broken", "nan"]
 
 
+def test_absent_step_of_a_cut_flow_has_no_percentage(client, server, page):
+    def count_steps(events):
+        dataset = events.metadata["dataset"]
+        return {"steps": {dataset: {"all": 4} | ({"matched": 1} if dataset == "dy" else {})}}
+
+    open_result(server, page, client.submit(count_steps, ["data", "dy"]))
+    assert show_card(page, "steps").locator("td small").all_text_contents() == ["100%", "100%", "25%"]
+
+
 def test_unbounded_bin_has_no_value_per_width(extreme_page):
     (card := show_card(extreme_page, "unbounded")).get_by_label("per width").check()
     area = card.locator(".lh-pointer-area")

@@ -144,3 +144,45 @@ def test_method_that_is_a_factory_runs_only_for_missing_keys():
     assert (total.booked_count, total.booked_names) == (3, ["a", "b"])
     assert {name: item.sum() for name, item in total.histograms["signal"].items()} == {"a": 3, "b": 1, "c": 1}
     assert len(outputs.root.entries) == 3  # One group for each name.
+
+
+class CountsInList:
+    def __init__(self):
+        self.start, self.items = 0, [(defaultdict(lambda: self.start),)]
+
+    def get_counts(self):
+        return self.items[0][0]
+
+    def __iadd__(self, other):
+        for key, count in other.get_counts().items():
+            self.get_counts()[key] += count
+        return self
+
+
+class CountsWithState(CountsInList):
+    def __getstate__(self):
+        return self.start, self.items
+
+    def __setstate__(self, state):
+        self.start, self.items = state
+
+
+class CountsSubclass(defaultdict):
+    def __init__(self, uses_instance):
+        self.start = 0
+        super().__init__((lambda: self.start) if uses_instance else lambda: 0)
+
+    def get_counts(self):
+        return self
+
+    __iadd__ = CountsInList.__iadd__
+
+
+@pytest.mark.parametrize(
+    "create_counts", [CountsInList, CountsWithState, lambda: CountsSubclass(False), lambda: CountsSubclass(True)]
+)
+def test_factory_is_kept_in_any_part_of_the_state(create_counts):
+    instances = [create_counts() for _ in range(3)]
+    for instance, key in zip(instances, "abb", strict=True):
+        instance.get_counts()[key] += 1
+    assert merge_randomly(instances, random.Random(0)).to_user().get_counts() == {"a": 1, "b": 2}

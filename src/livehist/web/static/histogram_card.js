@@ -12,7 +12,7 @@ import { buildStepScene } from "./step_chart.js";
 
 /** A mean of 0 has entries, and so has a bin whose weights cancel. */
 function hasEntries({ values, errors, flow }, { isProfile }) {
-  if (isProfile) return values.some((value) => value !== null);
+  if (isProfile) return values.some((value) => value !== null) || flow.some((value) => value !== 0);
   return [...values, ...(errors ?? []), ...flow].some((value) => value !== 0);
 }
 

@@ -11,7 +11,7 @@ function isCutFlow(values) {
 
 function createNumberCells({ values, texts }, hasEfficiencies) {
   return texts.map((text, index) => {
-    if (!hasEfficiencies) return text;
+    if (!hasEfficiencies || !text) return text;
     const percent = createElement("small", {}, formatPercent(values[index], values[0]));
     return createElement("div.lh-cut", {}, text, percent, createBar(values[index] / values[0]));
   });
