@@ -6,7 +6,6 @@
 
 **Cause.** Neither can be pickled, so both were compared by their `repr`.
 
-**Fix.** They are compared and pickled with the values of the submitting thread. A changed subclass of `threading.local` is refused, since
-another thread would construct it from unknown arguments.
+**Fix.** They are compared and pickled with the values of the submitting thread.
 
-**Test.** The first two tests in tests/unit/test_client_state.py.
+**Test.** The first test in tests/unit/test_client_state.py.

@@ -32,6 +32,6 @@ query with requirements and a difference was refused.
 analyses, only `wr` needs one. Its first query took 33 s instead of 14 s on a loaded machine, and its second 8.5 s instead of 7.1 s.
 
 **What remains.** A set that only a function builds has the order of the seed 0, as in release 188a457, and as in a single process
-with that seed. Nothing shows the dependence, and a template for every client would delay all first queries.
+with that seed. So has `hash(name)` in a function of a script, and a script's subclass of `set`. Nothing shows the dependence, and a template for every client would delay all first queries.
 
 **Tests.** tests/unit/test_hash_secret.py and tests/unit/test_ordered_sets.py.

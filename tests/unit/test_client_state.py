@@ -25,6 +25,7 @@ def run_with_change(project, source, expression, change):
         ("LOCAL = threading.local()\nLOCAL.cut = 10", "LOCAL.cut", "LOCAL.cut = 20"),
         ("LOCAL = threading.local()\nHOLDER = [LOCAL]", "HOLDER[0].cut * (HOLDER[0] is LOCAL)", "LOCAL.cut = 20"),
         ("class Local(threading.local): cut = 20\nLOCAL = Local()", "LOCAL.cut", ""),
+        ("class Local(threading.local): cut = 1\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = 20"),
         ("CUT = contextvars.ContextVar('cut', default=10)", "CUT.get()", "CUT.set(20)"),
         ("CUT = contextvars.ContextVar('cut')\nCUT.set(10)", "CUT.get(0)", "CUT.set(20)"),
         ("CUT = contextvars.ContextVar('cut')\nCUT.set(20)", "CUT.get(0)", ""),
@@ -41,9 +42,20 @@ def test_thread_local_resource_of_a_trial_call_is_not_a_change(project, initiali
     assert run_with_change(project, source, "get_lock()", "get_lock()") == ([20] * 3, [20] * 3)
 
 
-def test_change_to_a_subclass_of_a_thread_local_object_is_refused(project):
-    with pytest.raises(InvalidRequestError, match="LOCAL differs"):
-        run_with_change(project, "class Local(threading.local): cut = 1\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = 2")
+def test_count_of_a_trial_call_in_a_context_variable_is_refused(project):
+    source, expression = (
+        "COUNT = contextvars.ContextVar('count', default=0)",
+        "COUNT.set(COUNT.get() + 1) and COUNT.get()",
+    )
+    assert run_with_change(project, source, expression, "")[0] == [1] * 3  # Its call on the client is the trial.
+    with pytest.raises(QueryFailedError, match=r"COUNT.*trial call"):
+        project.compute_outputs(sys.modules["analysis"].process)
+
+
+def test_changed_cached_array_is_not_separated_from_its_view(project):
+    source = "load = functools.cache(lambda: [table := numpy.zeros(300_000), table[:2]])"
+    with pytest.raises(QueryFailedError, match="cache_clear"):
+        run_with_change(project, source, "numpy.shares_memory(*load())", "load()[1][0] = 1")
 
 
 @pytest.mark.parametrize("sentinel", ["object()", "Level()"])

@@ -119,6 +119,18 @@ def test_sets_of_a_query_that_an_earlier_version_stored_are_refilled_as_then(pro
     assert project.compute_outputs(analysis) == [repr(refilled)] * 3 != analysis(None) * 3
 
 
+@pytest.mark.parametrize(
+    ("members", "expression"),
+    [
+        ("{frozenset([name, 'x']) for name in 'abcdefgh'}", "[min(item) for item in NAMES]"),
+        (SETS[0], "eval('list(NAMES)')"),
+    ],
+)
+def test_nested_or_evaluated_set_has_the_order_of_the_client(project, members, expression):
+    analysis = project.load_cell(f"NAMES = {members}\ndef process(events): return {expression}")
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
 def test_member_of_a_set_may_refer_to_that_set(project):
     analysis = project.load_cell("""
         import enum

@@ -10,6 +10,7 @@ import itertools
 import operator
 import sys
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -242,6 +243,10 @@ class Snapshot:
         return children
 
     def _add_instance(self, value: Any, origin: Origin) -> Iterator[Any]:
+        if type(value) is ContextVar and origin is not Origin.PACKAGE:
+            self.origins[variable_record := records.ContextVariableRecord(value)] = origin
+            yield from variable_record.list_children()
+            return
         if object_graph.is_extension_object(value):
             if origin is not Origin.PACKAGE:
                 self.origins[extension := records.ExtensionRecord(value, object_graph.EXTENSION_CHILD_TYPES)] = origin

@@ -24,6 +24,7 @@ from typing import Any, ClassVar
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options, set_changed_options
+from livehist.shipping.pickling import get_context_values
 
 COLLECTION_TYPES = (list, set, deque)
 BUFFER_TYPES = (bytearray, array.array)
@@ -168,6 +169,17 @@ class AddedAttributeRecord(MappingRecord):
         for name in self.read_contents():
             del vars(self.owner)[name]
         vars(self.owner).update(contents)
+
+
+class ContextVariableRecord(MappingRecord):
+    def read_contents(self) -> dict[str, Any]:
+        return get_context_values(self.owner)
+
+    def write_contents(self, contents: dict[str, Any]) -> None:
+        if "value" in contents:
+            self.owner.set(contents["value"])
+        elif "value" in self.read_contents():
+            raise TypeError(f"the context variable {self.owner.name} cannot be unset")
 
 
 class EnvironmentRecord(MappingRecord):

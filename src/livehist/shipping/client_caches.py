@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, list_reachable_objects
+from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, build_view_reductions, list_reachable_objects
 from livehist.shipping.artifact import ValueSummary
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
 from livehist.shipping.expected_import import (
@@ -227,10 +227,11 @@ def find_client_caches(
             summaries = {
                 id(part): (OmittedValue, (summarize_value(part, directories, package_names),)) for part in large_parts
             }
+            view_ids = build_view_reductions(list_reachable_objects(result)).keys()
             arrays = {
                 id(part): (_decompress_array, (compressed, part.dtype, part.shape))
                 for part in large_parts[:_MAX_COMPRESSED_COUNT]
-                if (compressed := _compress_array(part))
+                if id(part) not in view_ids and (compressed := _compress_array(part))
             }
             for omissions[position] in (summaries | arrays, summaries):
                 if content := _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position]):

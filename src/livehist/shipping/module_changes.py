@@ -227,8 +227,9 @@ def find_module_changes(
     for variable, paths, content_digests in comparison.temporary_paths:
         if variable.global_name in used_names and compute_content_digests(paths) != content_digests:
             raise InvalidRequestError(
-                f"{variable} has the temporary path {paths[0]}, whose content differs from what a new import leaves, "
-                "and each worker has its own. Ship data with files=[...], or call importlib.reload on its module"
+                f"the analysis was refused: {variable} has the temporary path {paths[0]}, whose content differs from "
+                "what a new import leaves, and each worker has its own. "
+                "Ship data with files=[...], or call importlib.reload on its module"
             )
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
     secrets = list_secrets(withheld_names)

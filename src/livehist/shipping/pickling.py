@@ -135,6 +135,11 @@ def _rebuild_context_variable(name: str, values: dict[str, Any]) -> ContextVar[A
     return variable
 
 
+def _create_thread_local(local_type: Any) -> Any:
+    """Other threads call the constructor of a subclass without arguments."""
+    return threading.local.__new__(local_type)
+
+
 def _compile_signatures(dispatcher: Any, signatures: list[Any]) -> None:
     for signature in signatures:
         dispatcher.compile(signature)
@@ -269,8 +274,11 @@ class AnalysisPickler(cloudpickle.Pickler):
             return type(value), (value.ctor, value.states)  # numba's pickler would give a ufunc its own globals.
         elif type(value) is ContextVar:
             return _rebuild_context_variable, (value.name, get_context_values(value))
-        elif type(value) is threading.local:  # Another thread would construct a subclass, from unknown arguments.
-            return threading.local, (), vars(value)
+        elif (
+            issubclass(type(value), threading.local)
+            and inspect.getattr_static(value, "__reduce__") is object.__reduce__
+        ):
+            return _create_thread_local, (type(value),), vars(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
         return self._reductions.get(id(value), NotImplemented)
