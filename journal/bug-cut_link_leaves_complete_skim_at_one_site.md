@@ -9,4 +9,4 @@
   repairs, and a publication stops waiting for a third copy only at a site that has failed.
 - **Cost:** If a firewall separates all sites, a worker waits for up to three timeouts of 5 s instead of one, once per
   30 s to 5 minutes, and a publication for up to one per site.
-- **Test:** `tests/unit/test_replicator.py`, and the last test of `tests/unit/test_publication.py`.
+- **Test:** `tests/unit/test_replicator.py`, and `tests/unit/test_publication.py`.

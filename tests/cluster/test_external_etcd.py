@@ -16,7 +16,7 @@ from livehist.deploy.config import ExternalEtcdConfig
 from livehist.deploy.hosting import start_configured_cluster
 from livehist.deploy.provisioning import initialize_cluster
 from livehist.deploy.topology import SiteSpec, Topology
-from livehist.errors import InvalidRequestError, LivehistError
+from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.storage.etcd.external import ExternalEtcdStore
 from livehist.storage.etcd.store import EtcdStore
 from livehist.testing.generator import generate_dataset
@@ -50,11 +50,11 @@ def run_etcd(directory, tls, options=LIMIT_OPTIONS):
 
 
 @contextlib.asynccontextmanager
-async def open_store(tls, key_prefix, id_path, master_addresses=("a:1", "b:1")):
+async def open_store(tls, key_prefix, id_path, master_addresses=("a:1", "b:1"), address=None, probe_master=None):
     etcd = EtcdStore([ENDPOINT], tls.create_context(is_server=False))
     store = ExternalEtcdStore(etcd, key_prefix, id_path)
     try:
-        await store.open(master_addresses)
+        await store.open(master_addresses, address or master_addresses[0], probe_master)
         yield store, etcd
     finally:
         await store.close()
@@ -84,6 +84,28 @@ def test_store_uses_only_its_own_keys(tmp_path, tls):
 
     with run_etcd(tmp_path, tls):
         uvloop.run(check_store())
+
+
+def test_master_that_has_lost_its_disk_waits_for_both_peers(tmp_path, tls, monkeypatch):
+    addresses, probed_addresses = ["a:1", "b:1", "c:1"], []
+
+    async def probe_master(address):
+        assert not (tmp_path / "a:1").exists()
+        probed_addresses.append(address)
+        if probed_addresses.count("c:1") == 1 and address == "c:1":
+            raise UnavailableError("the connection was refused")
+
+    async def open_masters(opened_addresses):
+        for address in opened_addresses:
+            async with open_store(tls, "first", tmp_path / address, addresses, address, probe_master) as (store, _):
+                await store.transact({}, {"election/leader": b""})
+
+    monkeypatch.setattr("livehist.storage.etcd.external._RETRY_INTERVAL_SECONDS", 0.05)
+    with run_etcd(tmp_path, tls):
+        uvloop.run(open_masters(2 * addresses))
+        (tmp_path / "a:1").unlink()
+        uvloop.run(open_masters(["a:1"]))
+    assert probed_addresses == ["b:1", "c:1", "b:1", "c:1"]
 
 
 @pytest.mark.parametrize("option", LIMIT_OPTIONS)

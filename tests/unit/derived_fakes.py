@@ -45,6 +45,7 @@ class FakeStores:
         self.delayed_commands, self.recomputed_ranks = [], []
         self.is_draining_by_root, self.error = {}, ""
         self.now, self.restart_count = 0.0, 0
+        self.max_copy_count = None  # Per repair, as on a slow link.
         self.attach_nodes(*roots.split())
 
     def attach_nodes(self, *roots, incarnation="first", host="host"):
@@ -126,7 +127,7 @@ class FakeStores:
             self.disks[root] = {name: state for name, state in self.disks[root].items() if name not in names}
         for root, files in command.unverified_files.items():
             outcome.corrupt_names_by_root[root] = {file.name for file in files if not self.disks[root].get(file.name)}
-        for copy in command.copies:
+        for copy in command.copies[: self.max_copy_count]:
             sites = copy.source_root[0] + copy.target_root[0]
             if not self._can_read(copy.source_root, copy.file.name) or sites in self.cut_links:
                 outcome.unreadable_copies.append(copy)

@@ -6,6 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.catalog.derived import Product, group_small_parts
+from livehist.master.derived.placement import Placement, StoreNode
 from livehist.master.derived.publication import Publication
 from livehist.model.derived import DerivedPart, Encoding, Target
 from livehist.model.files import FileRecord
@@ -204,3 +205,23 @@ def test_every_file_is_at_a_second_site_at_the_publication_if_any_is_reachable(c
         len({root[0] for root in file.replicas}) for files in publication.files_by_name.values() for file in files
     }
     assert site_counts == {1 if cut_links == CUT_LINKS else 2}
+
+
+@pytest.mark.parametrize("full_roots", [{"b0"}, {"b1"}, {"b0", "b1"}, {"b0", "b1", "b2"}])
+@pytest.mark.parametrize("max_copy_count", [1, None])
+def test_every_file_is_at_a_second_site_at_the_publication_if_a_node_there_has_space(full_roots, max_copy_count):
+    stores = FakeStores("a0 a1 b0 b1 b2")
+    files = [stores.write_file("a0 a1", rank) for rank in range(6)]
+    stores.full_roots, stores.max_copy_count = full_roots, max_copy_count
+    publication = stores.start_publication(files, 6 * [build_type_key(b"int64")])
+    while not publication.has_ended:
+        assert stores.now < 20
+        stores.advance(0.5)
+    copy_counts = {len(file.replicas) for files in publication.files_by_name.values() for file in files}
+    assert copy_counts == {2 if len(full_roots) == 3 else 3}
+
+
+def test_writer_is_offered_the_submaster_of_a_site_with_few_workers():
+    slot_counts = {"a0": 1, "b0": 1, "b-submaster": 0}
+    (placement := Placement()).set_nodes({root: StoreNode(root[0], "", "", n) for root, n in slot_counts.items()}, 0)
+    assert placement.list_remote_candidates("a0") == ["b0", "b-submaster"]

@@ -59,7 +59,7 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
     await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
-    metadata, services, run_renewals, can_vote, has_own_quorum = await open_metadata_store(config, resources)
+    metadata, services, run_renewals, can_vote, has_own_quorum = await open_metadata_store(config, network, resources)
     blobs = DirectoryBlobStore(directory / "blobs", has_own_quorum)
     settings = LeaderSettings(
         name=config.name,

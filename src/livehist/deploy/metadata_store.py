@@ -11,12 +11,15 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from msgspec.structs import asdict
 
+from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.deploy.config import EtcdConfig, ExternalEtcdConfig, MasterConfig
 from livehist.errors import InvalidRequestError
+from livehist.model.node_messages import GetMasterState
 from livehist.storage.interface import MetadataStore
 from livehist.storage.metadata.election import RenewalRunner, SendRenewals
 from livehist.storage.metadata.sqlite import SqliteStore
 from livehist.tasks import run_in_own_loop
+from livehist.transport.interface import Network
 
 if TYPE_CHECKING:
     from livehist.storage.etcd.external import ExternalEtcdStore
@@ -37,7 +40,7 @@ class OpenedStore(NamedTuple):
     has_own_quorum: Callable[[], Awaitable[bool]] | None = None
 
 
-async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -> OpenedStore:
+async def open_metadata_store(config: MasterConfig, network: Network, resources: AsyncExitStack) -> OpenedStore:
     """`resources` closes the store."""
     name = _ETCD_NAME if config.etcd else _EXTERNAL_ETCD_NAME if config.external_etcd else _SQLITE_NAME
     _check_state_directory(path := Path(config.state_directory, name))
@@ -49,7 +52,11 @@ async def open_metadata_store(config: MasterConfig, resources: AsyncExitStack) -
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)
         resources.push_async_callback((external_store := create_store()).close)
-        await external_store.open(config.master_addresses)
+        await external_store.open(
+            config.master_addresses,
+            config.address,
+            lambda address: network.call(address, GetMasterState(), timeout=CALL_TIMEOUT_SECONDS),
+        )
         return OpenedStore(external_store, [], functools.partial(_run_renewals_in_thread, create_store))
     resources.push_async_callback((sqlite_store := SqliteStore(path)).close)
     return OpenedStore(sqlite_store, [])

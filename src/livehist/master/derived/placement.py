@@ -89,7 +89,9 @@ class Placement:
         root_lists = [self._workers_by_site[site] or self._others_by_site[site] for site in sorted(sites)]
         start, indexes = hash_text(writer_root), range(REMOTE_CANDIDATE_COUNT if sites else 0)
         choices = (divmod(start + index, len(root_lists)) for index in indexes)
-        return list(dict.fromkeys(root_lists[site][node % len(root_lists[site])] for node, site in choices))
+        roots = [root_lists[site][node % len(root_lists[site])] for node, site in choices]
+        roots += [root for site in sorted(sites) for root in self._others_by_site[site]]
+        return list(dict.fromkeys(roots))[:REMOTE_CANDIDATE_COUNT]
 
     def choose_replicas(
         self, file: FileRecord, holders: list[str], absent_roots: Collection[str], states: CopyStates

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
 from livehist.catalog.part_types import list_outdated_parts
-from livehist.master.derived.audit import Audit, ReplicasByName
+from livehist.master.derived.audit import Audit, Copy, ReplicasByName
 from livehist.master.derived.placement import MIN_COPY_COUNT
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.model.chunks import Chunk, ChunkPlan
@@ -28,6 +28,7 @@ RETRY_SECONDS = 2.0
 COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
 MAX_FAILED_REPAIR_COUNT = 2  # After that, a file is published with the verified copies that it has.
+MAX_SITE_FAILURE_COUNT = 3  # After that, no third copy is awaited at a site. A failed read by it counts as all.
 MAX_LISTED_RANGE_COUNT = 50
 LOST_FILES_REASON = "its derived files have no intact, reachable copy in the current layout"
 
@@ -95,7 +96,8 @@ class Publication:
         self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
         self._combinations_planned_at = now
         self._failed_repair_count = 0
-        self._failed_sites: set[str] = set()  # No third copy is awaited at these. Later audits add it.
+        self._failed_targets: set[str] = set()  # No third copy is awaited on these. Later audits add it.
+        self._failure_counts_by_site = Counter[str]()  # Of the repairs since the last copy that the site has taken.
         self._has_repaired_files = False  # Since the combinations were planned.
 
     @property
@@ -177,12 +179,26 @@ class Publication:
         self.moved = moved
         self._has_repaired_files |= bool(outcome.durable_copies)
         if self.unaudited_files is not None and audit.new_files is self.unaudited_files:
-            new_sites = audit.list_target_sites(outcome.failed_copies) - self._failed_sites
-            self._failed_sites |= new_sites
-            self._failed_repair_count += bool(outcome.errors) and not (outcome.has_progressed or new_sites)
+            has_tried_new_target = bool(self._list_awaited_sites(audit, outcome.failed_copies))
+            self._failed_repair_count += bool(outcome.errors) and not (outcome.has_progressed or has_tried_new_target)
+            self._record_targets(audit, outcome)
+
+    def _record_targets(self, audit: Audit, outcome: RepairOutcome) -> None:
+        """A full disk concerns one node, and a cut link its whole site."""
+        self._failed_targets.update(copy.target_root for copy in outcome.failed_copies)
+        self._failed_targets.difference_update(copy.target_root for copy in outcome.durable_copies)
+        counts = self._failure_counts_by_site
+        counts.update(audit.list_target_sites(outcome.failed_copies))
+        counts.update(dict.fromkeys(audit.list_target_sites(outcome.unreadable_copies), MAX_SITE_FAILURE_COUNT))
+        for site in audit.list_target_sites(outcome.durable_copies):
+            del counts[site]
+
+    def _list_awaited_sites(self, audit: Audit, copies: list[Copy]) -> list[str]:
+        sites = audit.list_target_sites([copy for copy in copies if copy.target_root not in self._failed_targets])
+        return [site for site in sites if self._failure_counts_by_site[site] < MAX_SITE_FAILURE_COUNT]
 
     def _needs_repair(self, audit: Audit) -> bool:
-        if audit.unverified_files or not self._failed_sites.issuperset(audit.list_target_sites(audit.copies)):
+        if audit.unverified_files or self._list_awaited_sites(audit, audit.copies):
             return True
         return any(len(audit.list_holders(copy.file.name)) < MIN_COPY_COUNT for copy in audit.copies)
 

@@ -76,7 +76,7 @@ class QueryFiles:
             if corrupt_names:
                 logger.warning("%s has %d corrupt files, such as %s", root, len(corrupt_names), min(corrupt_names))
         audit.record_copies(outcome.durable_copies)
-        if not outcome.failed_copies and not audit.unverified_files:
+        if len(outcome.durable_copies) == len(audit.copies) and not audit.unverified_files:
             states.failed_sources, states.failed_targets = set(), set()
         states.failure_counts_by_site.update(audit.list_target_sites(outcome.failed_copies))
         for copy in outcome.failed_copies:

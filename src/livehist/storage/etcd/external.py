@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 
 _ID_KEY = "cluster/v1/id"
 _MASTERS_KEY = "cluster/v1/masters"
+_DISK_PREFIX = "cluster/v1/disks/"  # A key for the address of each master that has stored the ID.
 _ELECTION_PREFIX = "election/"  # It is empty until a master has served.
 _RETRY_INTERVAL_SECONDS = 2.0
 _LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
@@ -34,14 +35,19 @@ class ExternalEtcdStore:
         self._id_path = id_path
         self._id = id_path.read_bytes() if id_path.exists() else None
 
-    async def open(self, master_addresses: Sequence[str]) -> None:
-        """Wait for etcd. Raises `InvalidRequestError` if it is unsuitable or the keys are another cluster's."""
+    async def open(
+        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
+    ) -> None:
+        """Wait for etcd. Raises `InvalidRequestError` if it is unsuitable or the keys are another cluster's.
+
+        `probe_master` raises `UnavailableError` unless the master at an address has opened its store.
+        """
         while True:
             try:
                 version = re.findall(r"\d+", await self._store.get_version())
                 check_patch_version("external_etcd", *map(int, version[:3]))
                 await self._check_limits()
-                return await self._claim_prefix(master_addresses)
+                return await self._claim_prefix(master_addresses, address, probe_master)
             except UnavailableError as error:
                 logger.warning("waiting for external_etcd: %s", error)
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -75,7 +81,9 @@ class ExternalEtcdStore:
                 f"--max-request-bytes={MAX_REQUEST_BYTES}: {error}"
             ) from error
 
-    async def _claim_prefix(self, master_addresses: Sequence[str]) -> None:
+    async def _claim_prefix(
+        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
+    ) -> None:
         masters_entry = {_MASTERS_KEY: " ".join(master_addresses).encode()}
         if self._id is None:
             await self.transact({}, {_ID_KEY: secrets.token_hex(16).encode(), **masters_entry})
@@ -93,6 +101,23 @@ class ExternalEtcdStore:
                 f"{self._id_path} is missing, but key_prefix {self._prefix!r} has the records of this sole master; "
                 f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
             )
+        if self._id is None:
+            await self._check_peers(master_addresses, address, probe_master)
         write_file(self._id_path, [stored_id])
         self._id = stored_id
-        await self.transact({}, masters_entry)
+        await self.transact({}, masters_entry | {_DISK_PREFIX + address: b"1"})
+
+    async def _check_peers(
+        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
+    ) -> None:
+        """A master that has lost its disk needs its peers' disks. Two empty mount points must not be a majority."""
+        known_addresses = {key.removeprefix(_DISK_PREFIX) for key in await self.get_prefix(_DISK_PREFIX)}
+        if address in known_addresses:
+            for peer_address in sorted(known_addresses.intersection(master_addresses) - {address}):
+                try:
+                    await probe_master(peer_address)
+                except UnavailableError as error:
+                    raise UnavailableError(
+                        f"{self._id_path} is missing, so this master needs its peer at {peer_address}. Mount the state "
+                        f"directory, or start that peer. If two disks are lost, copy that file from the third: {error}"
+                    ) from error
