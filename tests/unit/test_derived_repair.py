@@ -19,6 +19,19 @@ def test_unreferenced_file_is_deleted_only_if_its_job_is_in_the_history():
     assert [set(stores.disks[root]) for root in ("a0", "a1")] == 2 * [{file.name for file in kept_files}]
 
 
+def test_copy_that_is_deleted_is_not_reported_as_corrupt(caplog):
+    stores = FakeStores("a0 a1 a2")
+    name = stores.add_published_file("a0 a1")
+    stores.is_running = True
+    stores.advance(2)
+    stores.machine.suspect_files([name])
+    stores.advance(2)
+    stores.disks["a2"][name], stores.is_running = True, False
+    stores.attach_nodes("a2", incarnation="second")
+    stores.advance(10)
+    assert (stores.list_intact_roots(name), caplog.records) == (["a0", "a1"], [])
+
+
 def test_file_of_an_earlier_release_is_deleted_with_its_data_set():
     stores = FakeStores("a0 a1")
     stores.manifest_files = [stores.write_file("a0 a1", tag=JobTag())]

@@ -124,6 +124,8 @@ class Audit:
                 names.difference_update(deleted_names)
                 for name in deleted_names:
                     self._roots_by_name[name].remove(root)
+                if files := [file for file in self.unverified_files.pop(root, ()) if file.name in names]:
+                    self.unverified_files[root] = files
         return surplus
 
     def list_unreferenced_names(self) -> set[str]:
