@@ -5,7 +5,6 @@
 - **Cause:** A sub-master served a root only if no worker listed it, and a worker always read its own mount.
 - **Wrong guess:** Trying other sites. They are given the same workers as servers, so they fail too.
 - **Fix:** After three failed reads at a site, or one per worker, the chunk's next attempt reads through the sub-master.
-  So do its friends on that root. The final retry has one more attempt per site, so it always includes such a read.
+  The final retry has one more attempt per site, so it always includes such a read.
 - **Cost:** Each chunk of such a site first fails up to three times.
-- **Test:** `test_query_completes_if_only_the_submaster_has_the_mount`,
-  `test_friend_is_read_through_the_server_that_replaces_its_mount`
+- **Test:** `test_query_completes_if_only_the_submaster_has_the_mount`

@@ -1,5 +1,6 @@
 """Seeds whose only lasting fault is that every disk of one role is full."""
 
+import asyncio
 from collections import Counter
 from dataclasses import replace
 
@@ -7,10 +8,13 @@ import pytest
 
 from livehist.errors import DiskFullError
 from livehist.master.queries.runner import QueryRunner
+from livehist.master.queries.stored_query import StoredQuery
+from livehist.model.queries import Status
 from livehist.tasks import TaskSet, get_time
 from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import Scenario
+from tests.simulation.scripted import run_script
 
 SEED_COUNT = 20
 FULL_SECONDS = 15.0
@@ -59,3 +63,19 @@ def test_query_that_waits_for_disk_space_is_cancelled_at_once(monkeypatch):
     monkeypatch.setattr(QueryRunner, "end_query", measure_cancellation)
     assert [outcome.error for outcome in map(run_seed, range(SEED_COUNT)) if outcome.error] == []
     assert durations and max(durations) < 2
+
+
+def test_refusal_from_before_the_timeout_does_not_end_a_query(monkeypatch):
+    commit_draft, delays = StoredQuery.commit_draft, [5.0, 0.0]
+
+    async def refuse_twice(query, *arguments):
+        if delays:
+            await asyncio.sleep(delays.pop())  # The second attempt waits for a silent master.
+            raise DiskFullError("no space")
+        await commit_draft(query, *arguments)
+
+    async def wait_for_end(script):
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    monkeypatch.setattr(StoredQuery, "commit_draft", refuse_twice)
+    run_script(monkeypatch, wait_for_end)

@@ -22,7 +22,7 @@ def test_read_failure_names_only_the_unreachable_part():
 
     async def read_second_part(spec, run_id):
         with pytest.raises(ReadError) as error:
-            await reader.serve_read(spec, {}, SimpleNamespace(position=0, friend_index=1))
+            await reader.serve_read(spec, SimpleNamespace(position=0, friend_index=1))
         return RunResult(failures=[build_read_failure(spec.get_chunk(0), error.value)])
 
     files = [FileRecord(f"query/{root}.root", "Events", 1, 10, b"", (0, 10), (root,)) for root in "ab"]

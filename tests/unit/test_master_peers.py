@@ -17,6 +17,7 @@ from livehist.model.message import Done
 from livehist.model.node_messages import PeerState
 from livehist.model.queries import Code, QueryInfo, QueryOptions, Status
 from livehist.outputs.partial import Partial
+from livehist.tasks import run_with_background
 from livehist.transport.interface import Response
 from tests.unit.storage_fakes import run_with_virtual_clock
 
@@ -84,6 +85,22 @@ async def count_resignations(build_peer_state, terms):
 @run_with_virtual_clock
 async def test_leader_that_lacks_a_site_resigns_while_another_master_may_do_better(build_peer_state, expected_count):
     assert await count_resignations(build_peer_state, range(1, 20, 2)) == expected_count
+
+
+@run_with_virtual_clock
+async def test_resignations_expire_although_each_successor_with_all_sites_is_killed():
+    async def call(address, message, timeout):
+        return Response(PeerState(["b"], {}, connected_term=connected_term), b"")
+
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], site_names=["a", "b"], profile={})
+    peers = Peers(settings, SimpleNamespace(call=call))
+    machine = SimpleNamespace(children={"a": SimpleNamespace(is_responsive=lambda now: True)})
+    for term in range(1, 4 * MAX_RESIGNATION_COUNT, 2):
+        connected_term = 0
+        with pytest.raises(NotLeaderError):
+            await asyncio.wait_for(peers.check_isolation(machine, term), 60)
+        connected_term = term + 1
+        await run_with_background(asyncio.sleep(2), peers.poll_connected_term())
 
 
 @run_with_virtual_clock

@@ -83,6 +83,15 @@ class Peers:
                 self._resigned_terms.append(term)
                 raise NotLeaderError(f"for {ISOLATION_TIMEOUT_SECONDS:g} s, {isolated} have reached only other masters")
 
+    async def poll_connected_term(self) -> None:
+        """A leader's `connected_term` is lost with its process, so a master that has resigned asks for it early."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            if self._resigned_terms:
+                self._expire_resignations(
+                    [peer.connected_term if peer else 0 for peer in await self._fetch_peer_states()]
+                )
+
     def _expire_resignations(self, connected_terms: list[int]) -> None:
         """A leader that has all sites shows that a change of leader can help."""
         self._connected_term = max(self._connected_term, *connected_terms)

@@ -80,7 +80,7 @@ class MasterServer:
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
         profile_check = self._peers.check_leader_profiles(lambda: self._election.leader_address)
-        await run_all([self._preloader.run(), profile_check, self._run_terms()])
+        await run_all([self._preloader.run(), profile_check, self._peers.poll_connected_term(), self._run_terms()])
 
     async def _run_terms(self) -> None:
         while True:

@@ -75,10 +75,11 @@ async def _run_with_views(
 async def _retry_while_disks_are_full(store: Callable[[], Awaitable[T]], timeout: float) -> T:
     deadline = get_time() + timeout
     while True:
+        started_at = get_time()
         try:
             return await store()
         except DiskFullError as error:
-            if get_time() >= deadline:
+            if started_at >= deadline:
                 raise OutputError(f"cannot publish the data sets: {error}") from None
         await asyncio.sleep(RETRY_SECONDS)
 

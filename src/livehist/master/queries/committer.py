@@ -313,7 +313,8 @@ class Committer:
                 if deadline == math.inf:
                     deadline = get_time() + self.job.spec.options.unavailable_timeout
                     self.query.record_event(f"waiting for disk space: {error}")
-                if self._end_command is not None or get_time() >= deadline:
+                # A refusal is as old as its attempt, which may have waited long for a silent master.
+                if self._end_command is not None or saved_from >= deadline:
                     raise
             self._queue.release(self._wakeup)
             await asyncio.sleep(LOAD_RETRY_SECONDS)

@@ -293,7 +293,7 @@ class ExecutorPool:
             await files.serve_write(spec, request)
             return []
         if request.friend_index is not None:
-            return await self._friend_reader.serve_read(spec, servers, request)
+            return await self._friend_reader.serve_read(spec, request)
         run.read_requested_at = time.monotonic()
         try:
             return await self._reads.serve_read(spec, servers, request)

@@ -1,6 +1,6 @@
 """Reads a friend's file from its nearest working replica. The scheduler places a chunk by its main file alone."""
 
-from collections.abc import AsyncIterator, Container, Iterable, Mapping
+from collections.abc import AsyncIterator, Container, Iterable
 
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from livehist.errors import LivehistError, ReadError
 from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
 from livehist.model.codec import Buffer
+from livehist.model.derived import is_derived_root
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.worker.reads.service import ReadService
@@ -37,17 +38,14 @@ class FriendReader:
                 others = [item for item in self._suspect_replicas_by_name.get(name, ()) if item != replica]
                 self._suspect_replicas_by_name[name] = [*others, replica]
 
-    async def serve_read(self, spec: RunSpec, assigned_servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
-        """`assigned_servers` replace the node's own mounts, which a retried chunk may lack."""
+    async def serve_read(self, spec: RunSpec, request: ReadRemote) -> list[Buffer]:
         chunk = spec.get_chunk(request.position)
         if request.friend_index is None or not 0 <= request.friend_index < len(chunk.file.friends):
             raise ReadError(f"{chunk.file.name} has no friend at index {request.friend_index}")
         part = chunk.file.friends[request.friend_index]
-        reason = "no replica is reachable"
+        reasons: dict[str, str] = {}  # The first of each replica.
         async for replica, servers in self._iter_replicas(part.file):
             friend_chunk = replace(chunk, file=part.file, start=0, stop=0).restrict_replicas((replica,))
-            if replica in self._own_roots and replica in assigned_servers:
-                servers = {replica: assigned_servers[replica]}
             try:
                 is_path = self._directory is None and replica not in self._own_roots
                 location = FileLocation(replica, None) if is_path else self._reads.locate_file(friend_chunk, servers)
@@ -55,7 +53,9 @@ class FriendReader:
                 self._last_replica_by_name[part.file.name] = replica
                 return await self._reads.serve_read(friend_spec, servers, replace(request, position=0))
             except LivehistError as error:
-                reason, self._failed_replicas[replica] = str(error), None
+                reasons.setdefault(replica, str(error))
+                self._failed_replicas[replica] = None
+        reason = next(reversed(reasons.values()), "no replica is reachable")
         suffix = f" of friend {part.name!r}" if part.name else ""  # The parts of a combination have no friend name.
         raise ReadError(f"cannot read {part.file.name}{suffix}: {reason}")
 
@@ -64,6 +64,11 @@ class FriendReader:
         for replicas in ([item for item in file.replicas if item not in suspects], *([item] for item in suspects)):
             async for item in self._locate_replicas(replicas):
                 yield item
+        # Every worker may lack a mount that the sub-master has.
+        mounts = [item for item in file.replicas if not (is_url(item) or is_derived_root(item))]
+        if mounts and self._directory is not None:
+            for replica in filter((await self._directory.locate_roots(())).__contains__, mounts):
+                yield replica, {replica: self._directory.get_parent_address()}
 
     async def _locate_replicas(self, replicas: list[str]) -> AsyncIterator[tuple[str, dict[str, str]]]:
         """Yield each replica with its server, if it needs one: this node's first, then the site's, then the others."""
