@@ -317,6 +317,19 @@ def test_varied_data_are_not_copied_in_a_sparse_region(filled, shown):
     assert (message["series"][1]["values"], message["series"][1]["is_nominal"]) == ([0], False)
 
 
+def test_default_roles_do_not_sum_the_processes_of_a_compared_query():
+    def fetch_processes(data_labels, dy_labels, roles=None):
+        new = hist.Hist.new.StrCat([], growth=True, name="process").Reg(1, 0, 1)
+        items = [("muons", data_labels), ("dy", dy_labels)]
+        outputs = {name: new.Weight().fill(np.array(labels, str), [0.5] * len(labels)) for name, labels in items}
+        plot, message = fetch_slice(outputs, roles)
+        return plot.default_roles, {series["label"]: series["values"] for series in message["series"]}
+
+    roles, values = fetch_processes(["muons"], [])
+    assert values == {"muons": [1], "dy": [0]}
+    assert fetch_processes(["muons", "fakes"], ["dy"], roles)[1] == {"muons": [1], "muons / fakes": [1], "dy": [1]}
+
+
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 

@@ -39,6 +39,7 @@ class PlotAxis(Struct, omit_defaults=True):
     edges: list[float] | None = None
     categories: list[str] | None = None
     is_log: bool = False
+    is_integer: bool = False  # Its `categories` are ascending integers.
 
     @property
     def nominal_category(self) -> str | None:
@@ -110,9 +111,9 @@ def _combine_axes(index: int, axes: Sequence[Mapping[str, Any]]) -> PlotAxis:
             name, first["label"], first["size"], first.get("edges"), is_log=_is_geometric(first.get("edges"))
         )
     categories = list(dict.fromkeys(category for axis in axes for category in list_categories(axis) or ()))
-    if first["kind"] == "integer":
+    if is_integer := first["kind"] == "integer":
         categories.sort(key=int)
-    return PlotAxis(name, first["label"], len(categories), categories=categories)
+    return PlotAxis(name, first["label"], len(categories), categories=categories, is_integer=is_integer)
 
 
 def _format_title(keys: Sequence[str | int]) -> str:
@@ -149,10 +150,12 @@ def _choose_default_roles(plot: Plot, members: Sequence[Member], previous_plot: 
     elif series_indexes and not is_grouped:
         roles[series_indexes[0]] = "series"
     if is_grouped and sample_axis is not None and roles[sample_axis] != "x":
-        if all(set(list_categories(item.description["axes"][sample_axis]) or ()) <= {item.dataset} for item in members):
-            roles[sample_axis] = "sum"  # The axis repeats the keys, which are the series.
-        elif "y" not in roles:
+        if "y" not in roles:
             roles[sample_axis] = "series"
+        elif all(
+            set(list_categories(item.description["axes"][sample_axis]) or ()) <= {item.dataset} for item in members
+        ):
+            roles[sample_axis] = "sum"  # The axis repeats the keys, of which a map shows one.
     return tuple(roles)
 
 

@@ -137,6 +137,11 @@ class Slice:
             for part, item in zip(self._parts, contents, strict=True)
             for index in (part.map_bins(self._index_by_role["series"]) if "series" in axes else [0])
         ]
+        series += (  # A data set without any category stays in the legend.
+            _build_series(part, "", item, 0)
+            for part, item in zip(self._parts, contents, strict=True)
+            if "series" in axes and part.member.dataset and not part.map_bins(self._index_by_role["series"])
+        )
         overflow_series = (
             _build_series(part, OVERFLOW_LABEL, item, -1)
             for part, item in zip(self._parts, contents, strict=True)

@@ -4,6 +4,7 @@ import base64
 import io
 import json
 
+import hist
 import matplotlib.image
 import msgspec
 import numpy as np
@@ -150,6 +151,16 @@ def test_absent_step_of_a_cut_flow_has_no_percentage(client, server, page):
 
     open_result(server, page, client.submit(count_steps, ["data", "dy"]))
     assert show_card(page, "steps").locator("td small").all_text_contents() == ["100%", "100%", "25%"]
+
+
+def test_compared_integer_axis_ascends(client, server, page):
+    def submit_charges(charges):
+        return client.submit(lambda _: {"charge": hist.Hist.new.Int(0, 1, growth=True).Weight().fill(charges)}, "dy")
+
+    open_result(server, page, submit_charges([0]), submit_charges([-1, 0]))
+    expect(card := show_card(page, "charge")).to_contain_text("Earlier query")
+    card.locator(".lh-pointer-area").hover(position={"x": 10, "y": 10})
+    assert card.locator(".lh-readout").text_content().startswith("-1:")
 
 
 def test_unbounded_bin_has_no_value_per_width(extreme_page):

@@ -29,6 +29,7 @@ export function alignSlices(current, earlier, emptyValue) {
   if (slice.y || !earlierSlice?.x) return { slice, canStack: true };
   if (slice.x.categories && earlierSlice.x.categories) {
     const categories = [...new Set([...slice.x.categories, ...earlierSlice.x.categories])];
+    if (slice.x.is_integer) categories.sort((left, right) => left - right);
     [slice, earlierSlice] = [slice, earlierSlice].map((item) => reindexCategories(item, categories, emptyValue));
   } else if (!areEqual(slice.x.edges, earlierSlice.x.edges)) {
     return { slice, canStack: true };
