@@ -38,7 +38,7 @@ def test_query_with_fewer_chunks_than_workers_fails(monkeypatch, worker_count, a
     )
 
 
-@pytest.mark.parametrize(("working_index", "attempt_seconds"), [(0, 0.5), (15, 0.5), (3, 6), (7, 6)])
+@pytest.mark.parametrize(("working_index", "attempt_seconds"), [(0, 0.5), (7, 0.5), (15, 0.5), (3, 6), (7, 6)])
 def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_index, attempt_seconds):
     async def wait_for_end(script):
         assert await script.wait_for_status(timeout=60) is Status.COMPLETE

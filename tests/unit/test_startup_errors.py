@@ -2,6 +2,7 @@
 
 import pytest
 
+from livehist.master.startup_errors import StartupErrors
 from livehist.model.control_messages import Backlog, JobEvents, JobReport
 from livehist.model.queries import Status, Usage
 from livehist.submaster.startup_failures import MAX_SEARCH_SECONDS, SITE_ERROR_SECONDS, StartupFailures
@@ -64,3 +65,10 @@ def test_startup_error_fails_a_query_only_once_no_other_site_has_been_attached_f
         report_error(cluster, "b")
     assert [command.status for command in cluster.ends] == [Status.FAILED]
     assert cluster.now >= started_at + TIMEOUT_SECONDS
+
+
+def test_timeout_restarts_when_a_site_without_an_error_returns():
+    errors = StartupErrors()
+    for now, errors_by_site in [(0, {"b": "full"}), (5, {"a": None, "b": None}), (100, {"b": "full"})]:
+        errors.update_errors(errors_by_site, TIMEOUT_SECONDS, now)
+    assert not errors.may_end_final_round(["b"])

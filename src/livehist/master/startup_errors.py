@@ -7,8 +7,8 @@ from collections.abc import Collection, Mapping
 class StartupErrors:
     """The errors since the job's last finished packet.
 
-    The timeout starts once every site has had an error. In the final round after it, each site gets chunks until its
-    next error.
+    The timeout runs while every attached site has had an error. In the final round after it, each site gets chunks
+    until its next error.
     """
 
     def __init__(self) -> None:
@@ -23,7 +23,9 @@ class StartupErrors:
         previous_sites, self._current_sites = self._current_sites, set(filter(errors_by_site.get, errors_by_site))
         self._failed_sites |= self._current_sites
         self.message = next(filter(None, errors_by_site.values()), self.message)
-        if errors_by_site and self._failed_sites.issuperset(errors_by_site):
+        if not self._failed_sites.issuperset(errors_by_site):
+            self._failing_since, self._final_sites = math.inf, set()
+        elif errors_by_site:
             self._failing_since = min(self._failing_since, now)
         if now - self._failing_since >= timeout:
             self._final_sites |= self._current_sites - previous_sites
