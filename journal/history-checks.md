@@ -444,3 +444,16 @@ skim and friend queries, no publication overlapped an outage of both a part's wr
 such an overlap for all five violating queries of cfeec5f. The closest case is a skim that was published in 3.5 s while a sub-master was
 cut off and relayed calls to its four workers failed. The fix has a unit test in `tests/unit/test_publication.py`, but the run on
 490 machines was not repeated.
+
+## Repetition of the runs that preceded the rewording of P3
+
+All on four cores of a machine whose load average was 90 to 300, so the lags say little about dedicated machines.
+
+| Run | Outcome |
+| --- | --- |
+| Long, 3 sites, seed 2, at a6d9509 | 46 faults, 266 queries, 4,880 views. No view was wrong. **64 violations of the strict `lag` rule, up to 24.9 s.** The ten that the report lists follow a second master's fault during a rejoin, or reboots of two or three masters: the known stalls. The others were not examined. |
+| Long, sites of 14, 2 and 2, seed 5 | Abandoned unchecked: the starved cluster reached 14 of 106 faults in 11 minutes. |
+| 22 machines, seed 1 | Not repeated. |
+
+The first run also had 4,321 false violations. Samples now take parts of clusters, while the checker still expected whole
+chunks, and no test runs the long workload. It now checks sampled queries by event, and their outputs bit for bit.

@@ -15,7 +15,7 @@ def _list_distinct_views(query):
 
 
 def _count_events_per_file(layout, query):
-    """With `sample`, this is the mean. The workloads' samples consist of whole chunks."""
+    """With `sample`, this is the mean."""
     return round(layout.events_per_file * (query.submission.get("sample") or 1))
 
 
@@ -66,7 +66,7 @@ def _iter_range_errors(layout, query, view):
 def check_ranges(history):
     for query in history.queries:
         for view in _list_distinct_views(query):
-            for text in _iter_range_errors(history.layout, query, view):
+            for text in _iter_range_errors(query.layout, query, view):
                 yield query.build_violation("ranges", view, text)
 
 
@@ -75,7 +75,7 @@ def check_contents(history, reference):
     for query in history.queries:
         history.statistics["views"] += len(query.list_views())
         for view in _list_distinct_views(query):
-            chunks = history.layout.count_chunks(view["coverage"]) > 0
+            chunks = query.layout.count_chunks(view["coverage"]) > 0
             expected_keys = sorted(view.get("keys", query.submission["keys"])) if chunks.any() else []
             if (keys := sorted(view["digests"])) != expected_keys:
                 yield query.build_violation("contents", view, f"has outputs {keys}, expected {expected_keys}")
@@ -83,7 +83,11 @@ def check_contents(history, reference):
             history.record_maximum("most splits in a view", len(view.get("splits", [])))
             for key, digest in view["digests"].items():
                 history.statistics[f"distinct outputs: {key}"] += 1
-                if digest != compute_digest(reference.compute_output(key, chunks, view.get("splits"))):
+                if query.submission.get("sample"):
+                    expected = reference.compute_sampled_output(key, chunks)
+                else:
+                    expected = reference.compute_output(key, chunks, view.get("splits"))
+                if digest != compute_digest(expected):
                     yield query.build_violation("contents", view, f"output {key!r} is not that of the listed ranges")
 
 
@@ -92,15 +96,13 @@ def check_samples(history):
     selections = {}
     for query in history.queries:
         for view in _list_distinct_views(query):
-            size = (
-                sum(stop - first for *_, first, stop in query.submission["datasets"]) * history.layout.events_per_file
-            )
+            size = sum(stop - first for *_, first, stop in query.submission["datasets"]) * query.layout.events_per_file
             if not math.isclose(estimate := view.get("scaled_event_count", size), size):
                 yield query.build_violation("sample", view, f"the scaled event count is {estimate}, expected {size}")
             if sample := query.submission.get("sample"):
                 key = json.dumps([query.submission["datasets"], sample])
-                selections[key] = selections.get(key, False) | (history.layout.count_chunks(view["coverage"]) > 0)
-                if selections[key].sum() * history.layout.chunk_size > view["total_event_count"]:
+                selections[key] = selections.get(key, False) | (query.layout.count_chunks(view["coverage"]) > 0)
+                if selections[key].sum() * query.layout.chunk_size > view["total_event_count"]:
                     yield query.build_violation("sample", view, "covers other events than equal submissions")
 
 

@@ -26,10 +26,13 @@ def _compute_save_times(layout, query):
 
 def check_executions(history, has_all_logs):
     """A saved chunk was started before its commit, and is never started later than one lease after it."""
-    layout, tolerance = history.layout, history.clock_tolerance
+    tolerance = history.clock_tolerance
     for query in history.queries:
-        save_times = _compute_save_times(layout, query)
+        save_times = _compute_save_times(layout := query.layout, query)
         lacks_start = np.isfinite(save_times)
+        if query.submission.get("sample"):
+            calls, lacks_start = history.layout.list_calls(lacks_start), np.zeros_like(lacks_start)
+            lacks_start[[layout.get_chunk_index(file_index, start) for file_index, start, _ in calls]] = True
         history.statistics["chunks saved"] += int(lacks_start.sum())
         history.statistics["chunk starts"] += len(query.executions)
         for time, node, chunk_index in query.executions:

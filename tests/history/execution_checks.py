@@ -16,9 +16,9 @@ def _describe_execution(layout, execution):
 def check_executed_files(history):
     for query in history.queries:
         for execution in query.executions:
-            file_index = execution.chunk_index // history.layout.chunks_per_file
+            file_index = execution.chunk_index // query.layout.chunks_per_file
             if not any(first <= file_index < stop for *_, first, stop in query.submission["datasets"]):
-                text = f"{_describe_execution(history.layout, execution)}, outside the query's data sets"
+                text = f"{_describe_execution(query.layout, execution)}, outside the query's data sets"
                 yield query.build_violation("execution", None, text)
 
 
@@ -39,7 +39,7 @@ def check_ended_queries(history):
                 delay = execution.time - commit["committed_at"]
                 history.record_maximum("latest chunk start after the query's end (s)", delay)
                 if delay > LEASE_SECONDS + tolerance:
-                    text = f"{_describe_execution(history.layout, execution)}, {delay:.2f} s after the query's end"
+                    text = f"{_describe_execution(query.layout, execution)}, {delay:.2f} s after the query's end"
                     yield query.build_violation("execution", commit, text)
 
 
@@ -55,7 +55,7 @@ def check_partitioned_sites(history):
             delay = execution.time - start
             history.record_maximum("latest chunk start after a partition began (s)", delay)
             if delay > LEADER_LEASE_SECONDS + LEASE_SECONDS + tolerance:
-                text = f"{_describe_execution(history.layout, execution)}, {delay:.2f} s after its site was cut off"
+                text = f"{_describe_execution(query.layout, execution)}, {delay:.2f} s after its site was cut off"
                 yield query.build_violation("execution", None, text)
 
 
@@ -68,5 +68,5 @@ def check_drained_workers(history):
         for query in history.queries:
             for execution in (execution for execution in query.executions if execution.node == drain["target"]):
                 if drain["drained_at"] + tolerance < execution.time < drain["end"] - tolerance:
-                    text = f"{_describe_execution(history.layout, execution)}, after its drain"
+                    text = f"{_describe_execution(query.layout, execution)}, after its drain"
                     yield query.build_violation("execution", None, text)

@@ -1,7 +1,7 @@
 """The records of one run, indexed for the checks."""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -44,10 +44,16 @@ class Layout:
         """Return how often the encoded ranges `groups` list each chunk."""
         counts = np.zeros(self.chunk_count, np.int64)
         for _, _, start, stop, file_indexes in decode_ranges(groups):
-            for entry in range(start, stop, self.chunk_size):
-                indexes = self.get_chunk_index(file_indexes, entry)
-                counts += np.bincount(indexes, minlength=self.chunk_count)[: self.chunk_count]
+            indexes = self.get_chunk_index(file_indexes[:, None], np.arange(start, stop, self.chunk_size))
+            np.add.at(counts, indexes[indexes < self.chunk_count], 1)
         return counts
+
+    def list_calls(self, events):
+        """Return (file index, start, stop) for each run of the boolean mask `events` within one cluster."""
+        clusters = np.pad(events.reshape(-1, self.chunk_size).astype(np.int8), [(0, 0), (1, 1)])
+        (indexes, starts), (_, stops) = (np.nonzero(np.diff(clusters) == step) for step in (1, -1))
+        file_indexes, offsets = np.divmod(indexes * self.chunk_size, self.events_per_file)
+        return list(zip(file_indexes.tolist(), (offsets + starts).tolist(), (offsets + stops).tolist(), strict=True))
 
     def describe_chunk(self, chunk_index):
         file_index, offset = divmod(int(chunk_index), self.chunks_per_file)
@@ -56,9 +62,13 @@ class Layout:
 
 @dataclass
 class QueryHistory:
-    """`responses` are the successful ones that state a sequence number, in ascending order of it."""
+    """`responses` are the successful ones that state a sequence number, in ascending order of it.
+
+    A sample takes parts of clusters, so in its `layout` each event counts as a chunk.
+    """
 
     submission: dict
+    layout: Layout
     responses: list = field(default_factory=list)
     controls: list = field(default_factory=list)
     executions: list = field(default_factory=list)
@@ -106,7 +116,11 @@ class History:
         return layout
 
     def _group_by_query(self, executions_by_query_id):
-        queries = {record["query_id"]: QueryHistory(record) for record in self.list_confirmed("submit")}
+        event_layout = replace(self.layout, chunk_size=1)
+        queries = {
+            record["query_id"]: QueryHistory(record, event_layout if record.get("sample") else self.layout)
+            for record in self.list_confirmed("submit")
+        }
         responses = [record for name in ("view", "result", "control") for record in self.list_confirmed(name)]
         for response in sorted(responses, key=lambda response: (response["sequence"], response["end"])):
             queries[response["query_id"]].responses.append(response)
@@ -114,7 +128,7 @@ class History:
             queries[control["query_id"]].controls.append(control)
         for query_id, query in queries.items():
             query.executions = [
-                Execution(time, node, self.layout.get_chunk_index(file_index, start))
+                Execution(time, node, query.layout.get_chunk_index(file_index, start))
                 for time, node, file_index, start in executions_by_query_id.pop(query_id, [])
             ]
         return list(queries.values())

@@ -39,10 +39,10 @@ def check_regression(history):
     """Coverage grows with the sequence number, and no request returns less than one that ended before it began."""
     for query in history.queries:
         views = (commit for commit in query.list_commits() if "coverage" in commit)
-        coverages = ((view, history.layout.count_chunks(view["coverage"]) > 0) for view in views)
+        coverages = ((view, query.layout.count_chunks(view["coverage"]) > 0) for view in views)
         for (_, earlier), (view, later) in itertools.pairwise(coverages):
             if (lost := earlier & ~later).any():
-                text = f"{lost.sum()} chunks left the coverage, such as {history.layout.describe_chunk(lost.argmax())}"
+                text = f"{lost.sum()} chunks left the coverage, such as {query.layout.describe_chunk(lost.argmax())}"
                 yield query.build_violation("regression", view, text)
         newer_received_at = math.inf
         for _, group in itertools.groupby(reversed(query.responses), key=lambda response: response["sequence"]):

@@ -20,7 +20,9 @@ from tests.history.analyses import (
     compute_signature,
     list_source_bins,
 )
-from tests.history.workloads import SMALL_CHUNK_SIZE, write_small_file
+from tests.history.workloads import SMALL_CHUNK_SIZE, SMALL_EVENTS_PER_FILE, write_small_file
+
+CACHED_FILE_COUNT = 64
 
 
 def _sum_exactly(rows):
@@ -40,14 +42,23 @@ def _compute_spectrum(columns):
     return np.stack(sums, axis=1)
 
 
-@functools.cache
-def compute_file_spectra(file_index):
-    """Generate a file, and return the spectrum of each of its chunks."""
+@functools.lru_cache(CACHED_FILE_COUNT)
+def _generate_columns(file_index):
     with tempfile.TemporaryDirectory() as directory:
         write_small_file(path := Path(directory, "events.root"), file_index)
         with uproot.open(path) as file:
-            steps = file["Events"].iterate(["Muon_pt", "genWeight"], step_size=SMALL_CHUNK_SIZE, library="np")
-            return list(map(_compute_spectrum, steps))
+            return file["Events"].arrays(["Muon_pt", "genWeight"], library="np")
+
+
+@functools.cache
+def _compute_range_spectrum(file_index, start, stop):
+    return _compute_spectrum({name: column[start:stop] for name, column in _generate_columns(file_index).items()})
+
+
+def compute_file_spectra(file_index):
+    """Generate a file, and return the spectrum of each of its chunks."""
+    starts = range(0, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE)
+    return [_compute_range_spectrum(file_index, start, start + SMALL_CHUNK_SIZE) for start in starts]
 
 
 def _tabulate_signatures(ranges):
@@ -78,6 +89,13 @@ class Reference:
         if not np.array_equal(chunks, self._summed_chunks):  # Two outputs of one view need this sum.
             self._summed_chunks, self._spectrum = chunks, _sum_exactly(self._spectra[chunks])
         return self._spectrum if key == "spectrum" else self._spectrum.take(list_source_bins(), axis=0)
+
+    def compute_sampled_output(self, key, events):
+        """Like `compute_output`, for a boolean mask of events."""
+        calls = self._layout.list_calls(events)
+        if key == "signature":
+            return {name: _sum_exactly(rows) for name, rows in _tabulate_signatures(calls).items()}
+        return _sum_exactly(np.array(list(itertools.starmap(_compute_range_spectrum, calls))))
 
     def _select_signatures(self, chunks, splits):
         if not splits:

@@ -291,6 +291,11 @@ def test_skim_must_have_the_rows_of_its_coverage(find_violated_rules):
     assert find_violated_rules({"download": record | {"error": "ReadError", "message": "lost"}}) == {"derived"}
 
 
+def test_calls_of_a_sample_are_its_runs_of_events_within_each_cluster():
+    events = np.array([0, 1, 1, 1, 1, 0, 1, 0, 0, 0, 0, 1], bool)
+    assert Layout(2, 6, 3).list_calls(events) == [(0, 1, 3), (0, 3, 5), (1, 0, 1), (1, 5, 6)]
+
+
 def test_equal_samples_must_select_the_same_events(correct_records):
     def find_rules(second_chunks):
         records = [correct_records["setup"]]
