@@ -29,7 +29,7 @@ subclass that iterates in the client's order. A module's set whose members hash 
 query with requirements and a difference was refused.
 
 **Cost.** A template per client process and worker, of about 200 MB, among the eight that environments share. Of the seven public
-analyses, only `wr` needs one. Its first query took 33 s instead of 14 s on a loaded machine, and its second 8.5 s instead of 7.1 s.
+analyses, `wr` and `pocket` need one. The first query of `wr` took 33 s instead of 14 s on a loaded machine, and its second 8.5 s instead of 7.1 s.
 
 **What remains.** A set that only a function builds has the order of the seed 0, as in release 188a457, and as in a single process
 with that seed. So has `hash(name)` in a function of a script, and a script's subclass of `set`. Nothing shows the dependence, and a template for every client would delay all first queries.

@@ -64,3 +64,17 @@ def test_each_call_of_the_checks_has_its_own_timeout(project):
     body = "time.sleep(0.3); value = value or random.random(); return {value}"  # The refusal takes about 50 calls.
     with pytest.raises(QueryFailedError, match="stores random numbers"):
         project.compute_outputs(project.load_cell(TEMPLATE.format(body)), chunk_timeout=10)
+
+
+def test_value_that_every_call_assigns_is_not_inspected(project):
+    analysis = project.load_cell("""
+        import os, random
+        class Events:
+            __slots__ = ()
+            def __reduce__(self): os._exit(3)
+        state = {}
+        def process(events):
+            state["events"] = Events()
+            return {random.random()}
+    """)
+    assert len(project.compute_outputs(analysis)) == 3

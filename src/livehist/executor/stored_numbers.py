@@ -5,7 +5,7 @@ A single process draws them once. Every chunk is a first call, and would draw it
 
 import functools
 import operator
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -30,11 +30,15 @@ RunRange = Callable[[int, int], Any]
 
 
 class _Entry(NamedTuple):
-    """`digest` covers the length of the holder: a dict that gains keys is a memo of each chunk's numbers."""
+    """`holder_length` counts as part of the value: a dict that gains keys is a memo of each chunk's numbers."""
 
     value: Any
-    digest: bytes
+    holder_length: int
     set_value: Callable[[Any], object]
+    snapshot: Snapshot
+
+    def compute_digest(self) -> bytes:
+        return compute_digest([self.holder_length, self.value], (), GENERATOR_TYPES, known_objects=self.snapshot)
 
 
 def _write_item(record: Record, key: Any, value: Any) -> None:
@@ -47,7 +51,7 @@ def _iter_entries(
     """Split a new dict, or a new instance of the user's class, whose other items later calls may modify."""
     items = value if isinstance(value, dict) else vars(value) if _is_user_instance(value, snapshot) else None
     if not items or len(items) > _MAX_ITEM_COUNT or len(path) > _MAX_DEPTH or value in snapshot:
-        yield path, _Entry(value, compute_digest([holder_length, value], (), GENERATOR_TYPES), set_value)
+        yield path, _Entry(value, holder_length, set_value, snapshot)
         return
     for key, item in list(items.items()):
         set_item = functools.partial(operator.setitem, items, key)
@@ -59,6 +63,12 @@ def _is_user_instance(value: Any, snapshot: Snapshot) -> bool:
     return is_own_class and not isinstance(value, type) and hasattr(value, "__dict__")
 
 
+def _is_kept(first: _Entry, later: _Entry, is_copy: bool) -> bool:
+    if is_copy:
+        return first.compute_digest() == later.compute_digest()
+    return first.value is later.value and first.holder_length == later.holder_length
+
+
 class _Probe:
     """Calls on parts of `chunk`. The first is on the half in which the analysis draws numbers."""
 
@@ -67,23 +77,21 @@ class _Probe:
         middle = (chunk.start + chunk.stop) // 2
         self._half, self._other_half = (chunk.start, middle), (middle, chunk.stop)
         self._overlap = chunk.start + 1, chunk.stop
-        self._other_entries = self._run_first_call(_OTHER_SEED)
-        if not (self._other_entries and loader.has_drawn_numbers()):
+        if not (self._run_first_call(_FIRST_SEED) and loader.has_drawn_numbers()):
             self._half, self._other_half, self._overlap = self._other_half, self._half, (chunk.start, chunk.stop)
-            self._other_entries = self._run_first_call(_OTHER_SEED)
 
     def find_stored_numbers(self) -> _Path | None:
         """Return an entry that depends on the first call's seed, that later calls use, and that none modifies."""
-        first, other = self._run_first_call(_FIRST_SEED), self._other_entries
-        paths = [path for path in first if path in other and first[path].digest != other[path].digest]
-        if not (paths := self._select_constants(first, paths)):
+        if not (first := self._find_constants(_FIRST_SEED)):
             return None
-        repeated = self._run_first_call(_FIRST_SEED)
-        paths = [path for path in paths if path in repeated and repeated[path].digest == first[path].digest]
-        if not paths or not self._affects_outputs({path: other[path].value for path in paths}):
+        other = self._find_constants(_OTHER_SEED)
+        paths = [path for path in first if path in other and first[path][0] != other[path][0]]
+        repeated = self._find_constants(_FIRST_SEED) if paths else {}
+        paths = [path for path in paths if path in repeated and repeated[path][0] == first[path][0]]
+        if not paths or not self._affects_outputs({path: other[path][1] for path in paths}):
             return None
         for seed in _FURTHER_SEEDS:
-            if not (paths := self._select_constants(self._run_first_call(seed), paths)):
+            if not (paths := list(filter(self._find_constants(seed).__contains__, paths))):
                 return None
         return paths[0]
 
@@ -96,15 +104,25 @@ class _Probe:
         self._loader.reset_streams(_LATER_SEED)
         return self._run_range(*bounds)
 
-    def _select_constants(self, entries: Mapping[_Path, _Entry], paths: Collection[_Path]) -> list[_Path]:
-        """Return those of `paths` whose `entries` no later call modifies."""
-        constants = [path for path in paths if path in entries]
-        for bounds in (self._half, self._other_half):
-            if constants:
-                self._run_later_call(bounds)
-                later = self._read_entries()
-                constants = [path for path in constants if path in later and later[path].digest == entries[path].digest]
-        return constants
+    def _find_constants(self, seed: bytes) -> dict[_Path, tuple[bytes, Any]]:
+        """Return the digest and value of each entry that a first call with `seed` stores, and later calls keep.
+
+        One that every call assigns is not hashed: it may hold the events, all of whose columns that would read.
+        """
+        entries = self._run_first_call(seed)
+        self._run_later_call(self._other_half)
+        digests = {
+            path: later.compute_digest()
+            for path, later in self._read_entries().items()
+            if path in entries and _is_kept(entries[path], later, is_copy=path[1] is ALL_ENTRIES)
+        }
+        if digests:
+            self._run_later_call(self._half)
+        return {
+            path: (digests[path], later.value)
+            for path, later in (self._read_entries() if digests else {}).items()
+            if path in digests and later.compute_digest() == digests[path]
+        }
 
     def _affects_outputs(self, values: Mapping[_Path, Any]) -> bool:
         """The other half may have no selected event. The same events would also find a memo by event number."""

@@ -9,7 +9,7 @@ import functools
 import re
 import threading
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import PurePath
@@ -211,11 +211,16 @@ def _sort_prefixes(directories: tuple[str, ...]) -> tuple[str, ...]:
 
 
 def compute_digest(
-    value: Any, directories: Iterable[str] = (), ignored_types: tuple[type, ...] = (), floats: list[Any] | None = None
+    value: Any,
+    directories: Iterable[str] = (),
+    ignored_types: tuple[type, ...] = (),
+    floats: list[Any] | None = None,
+    known_objects: Container[Any] = (),
 ) -> bytes:
     """Hash the content of `value`, except for `directories` in strings, and the state of `ignored_types`.
 
-    With `floats`, each float and array of floats is appended to that list instead.
+    With `floats`, each float and array of floats is appended to that list instead. `known_objects` that are not
+    callable count by their identity.
     """
     prefixes = _sort_prefixes(tuple(directories))
     if type(value) is FunctionType and not value.__closure__:
@@ -224,6 +229,8 @@ def compute_digest(
     def list_parts(item: Any) -> Sequence[Any]:
         if isinstance(item, ignored_types):
             return []
+        if item in known_objects and not callable(item):
+            return [id(item)]
         if floats is not None and isinstance(item, np.ndarray | np.floating) and item.dtype.kind == "f":
             floats.append(item)
             return [item.dtype.str, item.shape]
