@@ -26,3 +26,4 @@
 | Equality is with `run_local`, for the same chunks, libraries and processor (X18, X19) | Limits of floating-point arithmetic: a chunk's own sum is rounded, and libraries round differently. Merging adds no error. |
 | A ROOT export raises `OverflowError` for means beyond 1e154 | A TProfile stores sums of squares, which overflow. The export now raises an `OutputError` that names the output, and JSON holds it. |
 | `!(max(Muon_pt) > 20)` drops events without muons | No bug, and as in 188a457: the maximum of nothing is absent, so the condition fails, negated or not. The manual now says so, and gives the veto. |
+| With over ten series, colours repeat, also for an earlier query's | A limit of the palette, whose ten colours stay distinct under colour-vision deficiency. The legend and the readout name each series. |

@@ -310,6 +310,8 @@ def test_converted_histogram_shares_its_bins_after_growth(histogram_class, bin_c
         converted = histogram_class(original)
         original.fill("b", [0.5] * 2)
         fill_variations(converted, {"c": 3}, np.array([0.5]), axis=0)
+        original.fill("a", [0.5], weight=0)
+        assert list(original.axes[0]) == ["a", "b", "c"]
         return [item.values().sum(axis=1).tolist() for item in (original, converted)]
 
     with install_fast_fills():

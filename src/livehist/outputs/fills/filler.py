@@ -85,7 +85,7 @@ class Filler:
         growing_axes = [index for index in key if not 0 <= key[index] < axes[index].extent]
         if any(axes[index].traits_ordered or not axes[index].traits_growth for index in growing_axes):
             raise UnsupportedInputError
-        if growing_axes and id(self.storage) in SHARED_CORE_BY_ID:
+        if id(self.storage) in SHARED_CORE_BY_ID and any(axis.traits_growth for axis in axes):
             raise UnsupportedInputError
 
         sparse = self.storage if type(self.storage) is SparseStorage else None
