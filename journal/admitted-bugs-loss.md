@@ -36,6 +36,9 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | A sole master cannot start on a full disk | [Fixed](bug-sole_master_cannot_start_on_full_disk.md). |
 | Concurrent copies time out together on slow links | The timeout allows for 16 copies that share 1 MB/s (`tests/unit/test_copy_timeouts.py`). On a slower link, a drain fails with that cause. No timeout at all would let one hung disk stop a query's repairs. |
 | Audits log corrupt files that are intact | Fixed: an audit hashed the surplus copies that it had just deleted (`tests/unit/test_derived_repair.py`). |
+| Empty metadata whose first term commits nothing passes for upgraded | Fixed: its records decide, and not its term (`tests/unit/test_history.py`). |
+| The first start after an upgrade is on empty disks | The sites have no ID yet, so they adopt the empty cluster's and then refuse the real one. Nothing is deleted, and the remedy in the message works. |
+| An empty disk hears a peer of another cluster first | By reading, it may keep that ID and wait. Its log names the cause, and it has no data to lose. |
 | NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |
 | A removed master that still runs | `cluster init` refuses to remove a member. Not tried for a sole master that was moved. |

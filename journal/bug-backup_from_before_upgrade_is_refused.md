@@ -3,7 +3,7 @@
 - **Found by:** an independent model that tested the fixes of derived data.
 - **Symptom:** The restored master served nobody.
 - **Cause:** Metadata without a cluster ID got a new random one at each restore.
-- **Fix:** Metadata that has had an earlier term gets an ID that follows from the admin token. A constant came first,
+- **Fix:** Metadata with records but no ID gets an ID that follows from the admin token. A constant came first,
   but then no upgraded cluster refused another's state directory; masters and sites that stored it extend it. The
   masters' addresses were rejected as the source, since a restore often moves a sole master to another host.
 - **Cost:** If the token has been replaced since the upgrade, the sites refuse such a backup, and the message says how to

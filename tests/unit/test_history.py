@@ -13,9 +13,16 @@ from livehist.model.control_messages import Report
 from livehist.submaster.cluster_identity import ClusterIdentity
 
 
-@pytest.mark.parametrize(("term", "expected_count"), [(1, 2), (7, 1)], ids=["new", "earlier release"])
-def test_backups_of_an_earlier_release_get_one_id_and_new_clusters_their_own(term, expected_count):
-    store = SimpleNamespace(term=term, get_prefix=AsyncMock(return_value={}), commit=AsyncMock())
+def build_store(records):
+    async def get_prefix(prefix):
+        return {key: value for key, value in records.items() if key.startswith(prefix)}
+
+    return SimpleNamespace(term=7, get_prefix=get_prefix, commit=AsyncMock())
+
+
+@pytest.mark.parametrize(("key", "expected_count"), [("election/leader", 2), ("workers/a", 1)], ids=["new", "earlier"])
+def test_backups_of_an_earlier_release_get_one_id_and_new_clusters_their_own(key, expected_count):
+    store = build_store({key: b""})
     histories = [History(store, "token"), History(store, "token")]
     for history in histories:
         asyncio.run(history.load())
@@ -26,8 +33,7 @@ def test_backups_of_an_earlier_release_get_one_id_and_new_clusters_their_own(ter
 def test_upgraded_clusters_refuse_each_other(stored_id):
     async def check_clusters():
         record = encode({"format_version": 1, "cluster_id": stored_id, "index": 0, "job_count": 0})
-        records = {"history/abcdef01": record} if stored_id else {}
-        store = SimpleNamespace(term=7, get_prefix=AsyncMock(return_value=records), commit=AsyncMock())
+        store = build_store({"history/abcdef01": record} if stored_id else {"workers/a": b""})
         own, other = histories = [History(store, "first token"), History(store, "second token")]
         identity = ClusterIdentity(cluster_id=stored_id)
 

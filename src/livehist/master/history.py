@@ -17,6 +17,7 @@ from msgspec import Struct
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import JobTag
 from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.record_checksum import UNCHECKED_PREFIXES
 
 PREFIX = "history/"
 RECORD_FORMAT_VERSION = 1
@@ -63,7 +64,7 @@ class History:
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
         keys = sorted(records, key=lambda key: records[key].index)
         self._job_counts |= {key.removeprefix(PREFIX): records[key].job_count for key in keys[-MAX_TERM_COUNT:]}
-        self.cluster_id = records[keys[-1]].cluster_id if keys else self._create_cluster_id()
+        self.cluster_id = records[keys[-1]].cluster_id if keys else await self._create_cluster_id()
         if self.cluster_id == UPGRADED_ID_PREFIX:
             digest = hashlib.pbkdf2_hmac("sha256", self._admin_token.encode(), b"cluster ID", _TOKEN_HASH_ITERATIONS, 8)
             self.cluster_id += f"-{digest.hex()}"
@@ -95,8 +96,10 @@ class History:
         """A record of the job's query stands in for a count that its term has not saved."""
         return tag.token in self._job_counts and (has_query_record or tag.number <= self._job_counts[tag.token])
 
-    def _create_cluster_id(self) -> str:
-        return secrets.token_hex(8) if self._store.term == 1 else UPGRADED_ID_PREFIX
+    async def _create_cluster_id(self) -> str:
+        """The term does not show that metadata is new, since the first ones may end before they commit anything."""
+        is_new = all(key.startswith(UNCHECKED_PREFIXES) for key in await self._store.get_prefix(""))
+        return secrets.token_hex(8) if is_new else UPGRADED_ID_PREFIX
 
     def _encode_record(self) -> dict[str, bytes]:
         record = _TermRecord(RECORD_FORMAT_VERSION, self.cluster_id, self._index, self._job_counts[self._token])

@@ -14,7 +14,7 @@ from livehist.system.checksum import compute_checksum
 CHECKSUM_KEY = "election/checksum"
 CHECKSUM_VERSION = 1
 # These keys are written outside a leader's transactions.
-_UNCHECKED_PREFIXES = ("election/", "etcd/", "cluster/")
+UNCHECKED_PREFIXES = ("election/", "etcd/", "cluster/")
 
 
 class _ChecksumRecord(Struct, frozen=True):
@@ -23,7 +23,7 @@ class _ChecksumRecord(Struct, frozen=True):
 
 
 def _hash_record(key: str, value: bytes | None) -> int:
-    if value is None or key.startswith(_UNCHECKED_PREFIXES):
+    if value is None or key.startswith(UNCHECKED_PREFIXES):
         return 0
     return compute_checksum([value], seed=compute_checksum([key.encode()]))
 
