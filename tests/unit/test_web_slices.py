@@ -330,6 +330,14 @@ def test_default_roles_do_not_sum_the_processes_of_a_compared_query():
     assert fetch_processes(["muons", "fakes"], ["dy"], roles)[1] == {"muons": [1], "muons / fakes": [1], "dy": [1]}
 
 
+def test_bins_of_many_data_sets_count_once():
+    datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(60)]
+    new = hist.Hist.new.StrCat([], growth=True, name="dataset").Reg(300, 0, 1)
+    outputs = {item.name: new.Double().fill(item.name, [0.5] * index) for index, item in enumerate(datasets[1:], 1)}
+    series = fetch_slice(outputs, datasets=datasets)[1]["series"]
+    assert {item["label"]: sum(item["values"]) for item in series} == {f"sample{n}": n for n in range(1, 60)}
+
+
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 

@@ -20,7 +20,7 @@ KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents
 
 
 class Contents(NamedTuple):
-    """Every array has the series as its first dimension. `flow` has the underflow and the overflow.
+    """The first dimension of every array is the member's own series. `flow` has the underflow and the overflow.
 
     `is_absent` marks the means without entries. With `has_overflow_series`, the last series is that of the overflow.
     """
@@ -97,7 +97,8 @@ class MemberSelection:
         bins = list(map(self.map_bins, self._shown_indexes))
         if self._series_index is None:
             shape, bins = [1, *shape], [[0], *bins]
-        category_bins = bins[0]
+        category_bins = bins[0] = list(range(len(bins[0])))
+        shape[0] = max(1, len(category_bins))
         if self.has_overflow_series:
             bins[0], shape[0] = [*category_bins, shape[0]], shape[0] + 1
         values, errors, is_absent = np.zeros(shape), np.zeros(shape), np.full(shape, not self._plot.is_additive)

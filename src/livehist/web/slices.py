@@ -57,10 +57,13 @@ class Slice:
             self.selections = [part.selection for part in self._parts if part.selection is not None]
 
     def count_bins(self) -> int:
-        sizes = (
-            axis.size for axis, role in zip(self._plot.axes, self.request.roles, strict=False) if role in KEPT_ROLES
+        """Each member has only its own series."""
+        roles = self.request.roles
+        sizes = (axis.size for axis, role in zip(self._plot.axes, roles, strict=False) if role in ("x", "y"))
+        return math.prod(sizes) * sum(
+            math.prod(axis["size"] for axis, role in zip(axes, roles, strict=False) if role == "series")
+            for axes in (member.description.get("axes", ()) for member in self._members)
         )
-        return len(self._members) * math.prod(sizes)
 
     def build_message(self, outputs: OutputsByPath, scaled_outputs: OutputsByPath) -> dict[str, Any]:
         """`scaled_outputs` has only the outputs that are scaled. A series or column of one also gets `scaled`."""
@@ -133,9 +136,11 @@ class Slice:
             return {**axes, "series": [total]}
         categories = axes["series"].categories or _label_bins(axes["series"].edges or []) if "series" in axes else [""]
         series = [
-            _build_series(part, categories[index], item, index)
+            _build_series(part, categories[plot_index], item, index)
             for part, item in zip(self._parts, contents, strict=True)
-            for index in (part.map_bins(self._index_by_role["series"]) if "series" in axes else [0])
+            for index, plot_index in enumerate(
+                part.map_bins(self._index_by_role["series"]) if "series" in axes else [0]
+            )
         ]
         series += (  # A data set without any category stays in the legend.
             _build_series(part, "", item, 0)
