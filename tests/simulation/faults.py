@@ -158,7 +158,7 @@ class FaultInjector:
                 self._world.loop.call_later(self._draw_duration([host]), self._restart_host, host)
 
     def _restart_host(self, host):
-        if not host.is_destroyed:
+        if not (host.is_destroyed or host.process.is_alive):  # The runner may have restored a destroyed host.
             self._cluster.start_host(host)
 
     def _pause_hosts(self, hosts):

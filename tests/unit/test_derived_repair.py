@@ -243,3 +243,18 @@ def test_saved_file_returns_to_its_recorded_replica_once_that_has_space():
     stores.full_roots.clear()
     stores.advance(100)
     assert stores.list_intact_roots(file.name) == ["a0", "a1"]
+
+
+def test_copy_that_becomes_suspect_during_its_repair_is_verified_again():
+    stores = FakeStores("a0 a1")
+    name = stores.add_published_file("a0 a1")
+    stores.advance(5)
+    stores.disks["a0"][name], stores.delays_repairs = False, True
+    stores.machine.suspect_files([name])
+    stores.advance(5)
+    outcome = stores._repair_files(stores.delayed_commands.pop())
+    stores.disks["a0"][name], stores.delays_repairs = False, False
+    stores.machine.suspect_files([name])
+    stores.machine.finish_repair("query", outcome, stores.now)
+    stores.advance(10)
+    assert stores.list_intact_roots(name) == ["a0", "a1"]

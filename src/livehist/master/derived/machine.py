@@ -173,7 +173,9 @@ class DerivedMachine:
         """Have every copy of `names` verified. Other names than those of derived files are ignored."""
         for query_id, group in itertools.groupby(sorted(names), parse_query_id):
             if files := self._files_by_query.get(query_id):
-                files.states.suspect_files(group)
+                files.states.suspect_files(group_names := list(group))
+                if files.audit is not None:
+                    files.late_suspect_names.update(group_names)
                 self._request_audit(query_id, files.next_audit_at)
 
     def set_references(self, references_by_query: Mapping[str, References], now: float) -> None:
@@ -259,6 +261,9 @@ class DerivedMachine:
         files.record_repair(audit, outcome, self.placement)
         if publication := self._publications.get(query_id):
             publication.finish_repair(audit, files.moved, outcome)
+        if files.late_suspect_names:
+            files.states.suspect_files(files.late_suspect_names)
+            files.late_suspect_names = set()
         if outcome.has_progressed or (publication and outcome.errors and publication.awaits_repair):
             self._request_audit(query_id, now if publication else now + files.audit_interval)
         elif publication or (files.error and not self.placement.draining_roots.isdisjoint(files.needed_roots)):

@@ -41,6 +41,7 @@ class QueryFiles:
     unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
     has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
+    late_suspect_names: set[str] = field(default_factory=set)  # The running repair's outcome may be older.
     known_names: set[str] = field(default_factory=set)  # Referenced during this term, but of no job in the history.
     failed_audit_count: int = 0
     error: str = ""
