@@ -6,6 +6,7 @@
 
 **Cause.** Those hash by address, which [the secret](client-hash-secret.md) does not fix. The list still got the client's order.
 
-**Fix.** Such a set is sent by value, with its order. If it is inside another value, an executor that replaces any variable refuses.
+**Fix.** Such a set is sent by value, with its order, if its members are plain. Otherwise the analysis is refused if a sequence of its
+length differs from a new import, or if an executor replaces any variable.
 
 **Test.** `test_set_of_objects_can_be_paired_with_a_list_from_it` in tests/unit/test_ordered_sets.py.

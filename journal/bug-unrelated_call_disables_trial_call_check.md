@@ -6,7 +6,6 @@
 
 **Cause.** Setters were matched by name.
 
-**Fix.** The callee is resolved in the script's globals. On a local variable, a name counts only if it starts with `set_`, or if the analysis
-does not call it itself.
+**Fix.** The callee is resolved in the script's globals. On a local variable, only its name is known, and that counts.
 
 **Test.** `test_only_a_setting_of_the_script_disables_the_check_for_a_trial_call` in tests/unit/test_client_state.py.

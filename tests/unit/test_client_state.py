@@ -42,6 +42,14 @@ def test_thread_local_resource_of_a_trial_call_is_not_a_change(project, initiali
     assert run_with_change(project, source, "get_lock()", "get_lock()") == ([20] * 3, [20] * 3)
 
 
+@pytest.mark.parametrize("arguments", ["20", "cut=20"])
+def test_other_thread_constructs_a_shipped_thread_local_object_with_its_arguments(project, arguments):
+    source = "from concurrent.futures import ThreadPoolExecutor\nclass Local(threading.local):\n"
+    source += f" def __init__(self, cut=1): self.cut = cut\nLOCAL = Local({arguments})"
+    expression = "ThreadPoolExecutor(1).submit(lambda: LOCAL.cut).result()"
+    assert run_with_change(project, source, expression, "LOCAL.name = 'a'") == ([20] * 3, [20] * 3)
+
+
 def test_count_of_a_trial_call_in_a_context_variable_is_refused(project):
     source, expression = (
         "COUNT = contextvars.ContextVar('count', default=0)",
@@ -169,6 +177,8 @@ def read_year(events):
 class Processor:
     def __init__(self): self.scale = None
     def set_scale(self, scale): self.scale = float(scale)
+    def load(self, scale): self.scale = float(scale)
+    def reload(self): self.load(1)
     @property
     def factor(self): return self.scale
     @factor.setter
@@ -188,6 +198,7 @@ class Processor:
         ("analysis.set_year(2); process = analysis.read_year", "2"),
         ("analysis.YEAR = 2; process = analysis.read_year", "2"),
         ("def main():\n item = analysis.Processor()\n item.set_scale(2); return item\nprocess = main()", "2.0"),
+        ("def main(item): item.load(2)\nmain(process)", "2.0"),
         ("scale = 7; process([1, 2])", "trial call"),
         ("options = argparse.Namespace(set_scale=abs); options.set_scale(7); process([1, 2])", "trial call"),
         ("options = argparse.Namespace(); options.scale = 7; process([1, 2])", "trial call"),

@@ -33,12 +33,20 @@ def test_interpreter_starts_with_the_given_secret(is_confined):
     assert output.split() == [str(hash("keys")), get_hash_secret().hex()]
 
 
+def test_interpreter_does_not_start_if_its_tracer_is_killed():
+    source = "from livehist.system import hash_secret as module; import os; "
+    source += "module._write_secret = lambda *_: os.kill(os.getpid(), 9); module.main()"
+    command = [sys.executable, "-c", source, get_hash_secret().hex(), "-c", "import time; time.sleep(30)"]
+    assert subprocess.run(command, timeout=60).returncode == -9
+
+
 @pytest.mark.parametrize(
     ("statements", "expression"),
     [
         ("CODES = list(map(ord, set(LETTERS)))", "dict(zip(set(LETTERS), CODES))"),
         ("CODES = {hash(name): name for name in LETTERS}", "CODES.get(hash('a'))"),
         ("NAMES = set(LETTERS)", "list(NAMES)"),
+        ("NAMES = set(LETTERS)", "len(NAMES), sorted(NAMES, key=len)"),
         ("class Options: names = frozenset(LETTERS)", "'a' in Options.names, list(Options.names)"),
         ("NAMES = set(LETTERS)\nAXIS = hist.axis.StrCategory(list(NAMES))", "list(AXIS), list(NAMES)"),
         ("TABLE = numpy.outer([ord(name) for name in set(LETTERS)], numpy.ones(9000))", "TABLE[:, 0].tolist()"),
@@ -86,8 +94,9 @@ def test_set_that_chunks_modify_starts_each_with_its_imported_order(project, run
     assert project.compute_outputs(analysis) == [True] * 3
 
 
-def test_set_that_is_only_tested_for_members_leaves_the_seed_zero(project):
-    analysis = project.load_module("NAMES = set('abc')\ndef process(events): return {('a' in NAMES) * hash('a')}")
+@pytest.mark.parametrize("use", ["'a' in NAMES", "len(NAMES)", "sorted(NAMES)"])
+def test_set_whose_order_is_not_used_leaves_the_seed_zero(project, use):
+    analysis = project.load_module(f"NAMES = set('abc')\ndef process(events): return {{({use}) and hash('a')}}")
     assert project.compute_outputs(analysis) == {compute_seed_zero_hash()}
 
 

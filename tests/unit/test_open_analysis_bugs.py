@@ -83,3 +83,27 @@ def test_set_that_only_a_function_builds_has_the_order_of_the_client(project):
     script += "print(livehist.run_local(f, 'events.root').outputs == f(0))"
     environment = os.environ | {"PYTHONHASHSEED": "1"}
     assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "True\n"
+
+
+@pytest.mark.xfail(strict=True, reason="only pickle's own form of a set, which has no order, supports a cycle")
+def test_set_whose_members_refer_to_it_has_the_order_of_the_client(project):
+    analysis = project.load_cell("""
+        import dataclasses
+        @dataclasses.dataclass(frozen=True)
+        class Trigger:
+            name: str
+            def get_share(self): return 1 / len(TRIGGERS)
+        TRIGGERS = {Trigger(name) for name in "abcdefghijklmnopqrstuvwxyz"}
+        for index in range(1000): TRIGGERS.add(index), TRIGGERS.add(-index - 1)
+        for index in range(-1000, 1000): TRIGGERS.remove(index)
+        def process(events): return ["".join(item.name for item in TRIGGERS)]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.xfail(strict=True, reason="only the client's secret shows that a difference does not depend on it")
+def test_variable_that_describes_the_machine_needs_no_ptrace(project, monkeypatch):
+    monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: b"\3" * 24)
+    monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: [])
+    source = "import sys\nMAIN = str(sys.modules['__main__'].__spec__)\ndef process(events): return bool(MAIN) + 0"
+    assert project.compute_outputs(project.load_module(source)) == 3

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from livehist.errors import QueryFailedError
+from livehist.errors import LivehistError, QueryFailedError
 from livehist.model.ordered_sets import build_ordered_set
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -86,7 +86,19 @@ def test_set_of_objects_can_be_paired_with_a_list_from_it(project, load, member)
         NAMES = [get_name(member) for member in MEMBERS]
         def process(events): return ["".join(map(get_name, MEMBERS)), "".join(NAMES)]
     """)
-    assert project.compute_outputs(analysis) == analysis(None) * 3
+    try:
+        assert project.compute_outputs(analysis) == analysis(None) * 3
+    except LivehistError as error:
+        assert (load, member, "analysis.MEMBERS" in str(error)) == ("load_module", "(name, Tag())", True)
+
+
+def test_members_of_a_set_in_a_module_stay_the_objects_that_other_variables_hold(project):
+    analysis = project.load_module("""
+        tight, loose = lambda: 1, lambda: 2
+        CUTS, SCALES = {tight, loose}, {tight: 10, loose: 100}
+        def process(events): return sum(SCALES.get(cut, 0) * cut() for cut in CUTS)
+    """)
+    assert project.compute_outputs(analysis) == 3 * 210
 
 
 def test_nested_set_that_hashes_by_address_is_not_paired_with_a_list_in_another_order(project):

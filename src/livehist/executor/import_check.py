@@ -107,7 +107,8 @@ class ImportCheck:
                 self._secret_check.request_next_stage(self._compute_import_digest() if is_in_import else 0)
             self._guard.refuse_analysis(
                 f"{subject} may depend on the order of a set or on hash(), and this worker needs ptrace to reproduce "
-                "those of the client. Sort the set, or start the client with PYTHONHASHSEED=0."
+                "those of the client. Start the client with PYTHONHASHSEED=0; or replace sets by sorted lists, and "
+                "compute values that describe the machine inside a function."
             )
 
     def get_replacement(self, value: Any) -> Any:

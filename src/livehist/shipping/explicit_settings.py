@@ -59,7 +59,9 @@ def resolve_callee(call: Setting) -> tuple[Any, Any]:
     """Return the callee and the object of which it is an attribute. Raises `AttributeError` if that is local."""
     root_name, *names = filter(None, [*call.owner.split("."), call.name])
     scopes = vars(sys.modules["__main__"]), vars(builtins), sys.modules
-    owner, value = None, next((scope[root_name] for scope in scopes if root_name in scope), None)
+    if (scope := next((scope for scope in scopes if root_name in scope), None)) is None:
+        raise AttributeError(root_name)
+    owner, value = None, scope[root_name]
     for name in names:
         owner, value = value, getattr_static(value, name)
     if isinstance(value, MethodType):
@@ -103,13 +105,6 @@ def list_explicit_names(
             callees.append(resolve_callee(call)[0])
         except AttributeError:  # Its owner is a local variable, so only its name is known.
             local_names.add(call.name)
-    own_names = {
-        name
-        for function in functions
-        if function.__module__ != "__main__" or function in pickler.functions
-        for name in function.__code__.co_names
-    }
-    local_names = {name for name in local_names if name not in own_names or name.startswith("set_")}
     callee_ids = set(map(id, callees))
     setters = [function for function in functions if id(function) in callee_ids or function.__name__ in local_names]
     setters += [

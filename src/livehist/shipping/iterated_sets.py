@@ -25,13 +25,23 @@ _HASHING_NAMES = frozenset({"frozenset", "hash", "set"})
 
 @functools.lru_cache(maxsize=4096)
 def _list_uses(outer_code: CodeType) -> frozenset[tuple[str, bool]]:
-    """Return each global or attribute that the code names, and whether it is the right operand of `in` there."""
-    return frozenset(
-        (item.argval, following.opname == "CONTAINS_OP")
-        for code in iter_code_objects(outer_code)
-        for item, following in itertools.pairwise(dis.get_instructions(code))
-        if item.opcode in dis.hasname
-    )
+    """Return each global or attribute that the code names, and whether that use is independent of its order.
+
+    It is as the right operand of `in`, and as the only argument of `len` or `sorted`.
+    """
+    uses = set()
+    for code in iter_code_objects(outer_code):
+        root = callee = None  # The last instruction that is no attribute access, and the one before it.
+        for item, following in itertools.pairwise(dis.get_instructions(code)):
+            if item.opname != "LOAD_ATTR":
+                callee, root = root, item
+            is_argument = following.opname in ("CALL", "PRECALL") and following.arg == 1
+            is_reduced = (
+                is_argument and callee and callee.opname == "LOAD_GLOBAL" and callee.argval in ("len", "sorted")
+            )
+            if item.opcode in dis.hasname:
+                uses.add((item.argval, bool(is_reduced) or following.opname == "CONTAINS_OP"))
+    return frozenset(uses)
 
 
 def has_secret_order(value: Any) -> bool:

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
@@ -34,7 +35,7 @@ from livehist.shipping.module_variables import (
     find_used_names,
     iter_variables,
 )
-from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, list_code_names
+from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, is_plain_member, list_code_names
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.reference_import import (
@@ -244,10 +245,19 @@ def find_module_changes(
     unordered = [
         key for key in list_iterated_variables(own_values, users, has_address_order) if key not in changes.values
     ]
-    for variable in unordered:  # Only a pickle carries the order of such a set.
-        if has_address_order(value := values[variable]) and isinstance(_pickle_value(variable, value), bytes):
+    sequences = [changes.values[key] for key in comparison.differences]
+    lengths = {
+        len(item) for item in sequences if type(item) in (list, tuple) or (type(item) is np.ndarray and item.ndim)
+    }
+    for variable in [key for key in unordered if has_address_order(values[key])]:
+        if all(map(is_plain_member, value := values[variable])):  # Only a pickle carries the order of such a set.
             changes.values[variable] = value
             changes.modifiable_variables.append(variable)
+        elif len(value) in lengths:  # Copies of its members would not be the objects that other variables hold.
+            raise InvalidRequestError(
+                f"the analysis was refused: the set {variable} has another order in each process, since its members "
+                "hash by address, and a sequence of its length differs from a new import. Replace the set by a list"
+            )
     finder = AliasFinder(pickler.objects.values(), module_names)
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
         is_imported = variable not in changes.values and variable.module_name in comparison.module_names

@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import gc
 import inspect
 import io
 import os
@@ -135,9 +136,16 @@ def _rebuild_context_variable(name: str, values: dict[str, Any]) -> ContextVar[A
     return variable
 
 
-def _create_thread_local(local_type: Any) -> Any:
-    """Other threads call the constructor of a subclass without arguments."""
-    return threading.local.__new__(local_type)
+def _create_thread_local(local_type: Any, arguments: tuple[Any, ...] = (), keywords: Mapping[str, Any] = {}) -> Any:
+    return threading.local.__new__(local_type, *arguments, **keywords)
+
+
+def _reduce_thread_local(local: Any) -> tuple[Any, ...]:
+    """Each further thread calls the constructor again. Only the garbage collector exposes its arguments."""
+    parts = gc.get_referents(local)
+    index = max(index for index, part in enumerate(parts) if type(part) is tuple)
+    keywords: Any = next((part for part in parts[index + 1 : index + 2] if all(type(key) is str for key in part)), {})
+    return _create_thread_local, (type(local), parts[index], keywords), vars(local)
 
 
 def _compile_signatures(dispatcher: Any, signatures: list[Any]) -> None:
@@ -278,7 +286,7 @@ class AnalysisPickler(cloudpickle.Pickler):
             issubclass(type(value), threading.local)
             and inspect.getattr_static(value, "__reduce__") is object.__reduce__
         ):
-            return _create_thread_local, (type(value),), vars(value)
+            return _reduce_thread_local(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
         return self._reductions.get(id(value), NotImplemented)

@@ -17,7 +17,7 @@ HASH_SECRET_BYTES = 24
 
 _PR_SET_PTRACER = 0x59616D61
 _PTRACE_POKEDATA, _PTRACE_CONT, _PTRACE_DETACH, _PTRACE_SYSCALL, _PTRACE_SEIZE = 5, 7, 17, 24, 0x4206
-_PTRACE_O_TRACEEXEC, _PTRACE_EVENT_EXEC = 0x10, 4
+_PTRACE_O_TRACEEXEC, _PTRACE_O_EXITKILL, _PTRACE_EVENT_EXEC = 0x10, 0x100000, 4
 _SECRET = (ctypes.c_char * HASH_SECRET_BYTES).in_dll(ctypes.pythonapi, "_Py_HashSecret")
 
 
@@ -66,26 +66,29 @@ def _write_secret(pid: int, hash_secret: bytes) -> None:
         words := memoryview(hash_secret).cast("l")
     ):  # A confined process has a read-only /proc.
         call_libc("ptrace", _PTRACE_POKEDATA, pid, base + offset + index * words.itemsize, word)
-    call_libc("ptrace", _PTRACE_DETACH, pid, 0, 0)
 
 
 def _start_tracer(hash_secret: bytes) -> bool:
-    """Return whether the kernel lets a child trace this process."""
+    """Return whether the kernel lets a child trace this process, which ends if that child is killed."""
     pid, (tracee_socket, tracer_socket) = os.getpid(), socket.socketpair()
     if (tracer_pid := os.fork()) == 0:
         try:
             tracee_socket.close()
             tracer_socket.recv(1)
-            call_libc("ptrace", _PTRACE_SEIZE, pid, 0, _PTRACE_O_TRACEEXEC)
+            call_libc("ptrace", _PTRACE_SEIZE, pid, 0, _PTRACE_O_TRACEEXEC | _PTRACE_O_EXITKILL)
             tracer_socket.send(b"\0")
-            _write_secret(pid, hash_secret)
+            with suppress(OSError):
+                _write_secret(pid, hash_secret)
+            call_libc("ptrace", _PTRACE_DETACH, pid, 0, 0)
         finally:
             os._exit(0)
     tracer_socket.close()
     with suppress(OSError):  # Only a kernel with Yama has, and needs, this option.
         set_process_option(_PR_SET_PTRACER, tracer_pid)
     tracee_socket.send(b"\0")
-    return bool(tracee_socket.recv(1))
+    if not (is_traced := bool(tracee_socket.recv(1))) and os.waitpid(tracer_pid, 0)[1]:
+        sys.exit("the tracer was killed")
+    return is_traced
 
 
 def main() -> None:

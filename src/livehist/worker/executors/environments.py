@@ -48,7 +48,9 @@ class EnvironmentTemplates:
         while True:
             if (start := self._starts.pop(key, None)) is None:
                 start = asyncio.create_task(self._start_environment(key, writable_directory))
-                start.add_done_callback(lambda _: call_later(FAILURE_SECONDS, self.forget_failure, key))
+                start.add_done_callback(
+                    lambda _: call_later(FAILURE_SECONDS * bool(key.lock), self.forget_failure, key)
+                )
             self._starts[key] = start
             started = await asyncio.shield(start)
             if self._starts.get(key) is start:  # Otherwise it was evicted before this task resumed.
