@@ -83,6 +83,14 @@ def test_exchanged_sentinel_is_shipped(project, sentinel, source, expression, ch
     assert run_with_change(project, source, expression, change) == ([True] * 3, [True] * 3)
 
 
+def test_set_of_sentinels_is_not_a_change(project):
+    source = f"import weakref\nclass Level: pass\n{', '.join('ABCDEFGHIJKL')} = [Level() for _ in range(12)]\n"
+    source += f"LEVELS = {{{', '.join('ABCDEFGHIJKL')}}}\nCUTS = weakref.WeakKeyDictionary({{A: 3}})"
+    assert (
+        run_with_change(project, source, "sum(CUTS.get(level, 0) for level in LEVELS) * (A is not B)", "")[0] == [3] * 3
+    )
+
+
 def test_sentinel_that_a_cell_imports_is_that_of_the_module(project):
     project.write_file("levels.py", "TIGHT = object()\ndef is_tight(level): return level is TIGHT")
     analysis = project.load_cell("from levels import TIGHT, is_tight\ndef process(events): return [is_tight(TIGHT)]")

@@ -1,5 +1,6 @@
 """An analysis whose modules depend on the order of sets, or on `hash`, runs with the hash secret of its client."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import livehist
-from livehist.errors import QueryFailedError
+from livehist.errors import LivehistError, QueryFailedError
 from livehist.local import run
 from livehist.shipping.bundle import build_bundle
 from livehist.system.confined_command import confine_command
@@ -140,3 +141,14 @@ def test_library_template_counts_toward_the_memory_of_its_environment(project, m
     source = "import analysis\ndef process(events):\n import correctionlib.schemav2\n return analysis.NAMES"
     project.compute_outputs(project.load_cell(source))
     assert pool._count_environment_bytes() > byte_count + (20 << 20)
+
+
+def test_template_that_failed_to_start_is_started_again_at_once(project, monkeypatch):
+    arguments = iter([["-c", "raise SystemExit(1)"], build_interpreter_arguments(secret := b"\4" * HASH_SECRET_BYTES)])
+    monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: secret)
+    monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: next(arguments))
+    monkeypatch.setattr("livehist.worker.executors.environments.FAILURE_SECONDS", 10_000.0)
+    analysis = project.load_module("NAMES = set('abc')\ndef process(events): return len(list(NAMES))")
+    with contextlib.suppress(LivehistError):  # `run_local` may report the first failure.
+        project.compute_outputs(analysis)
+    assert project.compute_outputs(analysis) == 9

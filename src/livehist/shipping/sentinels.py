@@ -24,7 +24,15 @@ def find_sentinels(values: Mapping[Variable, Any]) -> dict[int, Variable]:
 
 
 def list_sentinel_names(value: Any, variable_by_id: Mapping[int, Variable]) -> tuple[str, ...]:
-    """Name each occurrence of a sentinel in `value`, except in the entries of a cached function."""
-    holders = list_reachable_objects([value], leaf_types=(CachedFunction,)) if variable_by_id else []
-    parts = gc.get_referents(*(holder for holder in holders if type(holder) is not CachedFunction))
-    return tuple(str(variable_by_id[id(part)]) for part in parts if id(part) in variable_by_id)
+    """Name each occurrence of a sentinel in `value`, except in the entries of a cached function.
+
+    The order of a set of sentinels differs between imports, so its names are sorted, and its other members skipped.
+    """
+    names: list[str] = []
+    for holder in (
+        list_reachable_objects([value], leaf_types=(CachedFunction, set, frozenset)) if variable_by_id else ()
+    ):
+        parts = [] if type(holder) is CachedFunction else gc.get_referents(holder)
+        found = [str(variable_by_id[id(part)]) for part in parts if id(part) in variable_by_id]
+        names += sorted(found) if issubclass(type(holder), set | frozenset) else found
+    return tuple(names)
