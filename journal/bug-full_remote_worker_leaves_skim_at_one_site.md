@@ -6,6 +6,5 @@
 - **Cause:** Writers were offered no sub-master of a site with workers. Audits forgot a failed node while copies remained,
   and the publication took one node's failure for that of its site.
 - **Fix:** Sub-masters fill up the writer's three candidates. Failed nodes are forgotten only once every planned copy exists.
-  A publication gives up on a site after a failed read, which suggests a cut link, or after three repairs that store nothing there.
-- **Limit:** If three rounds in a row meet only full nodes of a large site, the third copy follows the publication.
-- **Test:** The last two tests of `tests/unit/test_publication.py`.
+  A publication gives up on a site after a failed read, which suggests a cut link, or once each of its nodes has failed.
+- **Test:** The last tests of `tests/unit/test_publication.py`.

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -106,6 +107,18 @@ def test_master_that_has_lost_its_disk_waits_for_both_peers(tmp_path, tls, monke
         (tmp_path / "a:1").unlink()
         uvloop.run(open_masters(["a:1"]))
     assert probed_addresses == ["b:1", "c:1", "b:1", "c:1"]
+
+
+def test_master_that_returns_to_an_earlier_disk_needs_both_peers(tmp_path, tls):
+    async def count_probes(address, disk_name):
+        probe_master = AsyncMock()
+        async with open_store(tls, "first", tmp_path / disk_name, addresses, address, probe_master):
+            return probe_master.await_count
+
+    addresses = ["a:1", "b:1", "c:1"]
+    starts = [*zip(addresses, "abc", strict=True), *(("a:1", name) for name in ("below", "below", "a", "below"))]
+    with run_etcd(tmp_path, tls):
+        assert [uvloop.run(count_probes(*start)) for start in starts] == [0, 0, 0, 2, 0, 0, 2]
 
 
 @pytest.mark.parametrize("option", LIMIT_OPTIONS)

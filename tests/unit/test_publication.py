@@ -221,6 +221,19 @@ def test_every_file_is_at_a_second_site_at_the_publication_if_a_node_there_has_s
     assert copy_counts == {2 if len(full_roots) == 3 else 3}
 
 
+@pytest.mark.parametrize("free_root", [f"b{index}" for index in range(8)])
+def test_publication_finds_the_only_remote_node_with_space(free_root):
+    stores = FakeStores("a0 a1 b0 b1 b2 b3 b4 b5 b6 b7")
+    stores.full_roots = stores.nodes.keys() - {free_root}
+    publication = stores.start_publication([stores.write_file("a0 a1")], [build_type_key(b"int64")])
+    while not publication.has_ended:
+        assert stores.now < 20
+        stores.advance(0.5)
+    assert [file.replicas for files in publication.files_by_name.values() for file in files] == [
+        ("a0", "a1", free_root)
+    ]
+
+
 def test_writer_is_offered_the_submaster_of_a_site_with_few_workers():
     slot_counts = {"a0": 1, "b0": 1, "b-submaster": 0}
     (placement := Placement()).set_nodes({root: StoreNode(root[0], "", "", n) for root, n in slot_counts.items()}, 0)

@@ -28,7 +28,6 @@ RETRY_SECONDS = 2.0
 COMBINATION_TIMEOUT = 30.0  # After this long without a result, the remaining parts stay uncombined.
 MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader.
 MAX_FAILED_REPAIR_COUNT = 2  # After that, a file is published with the verified copies that it has.
-MAX_SITE_FAILURE_COUNT = 3  # After that, no third copy is awaited at a site. A failed read by it counts as all.
 MAX_LISTED_RANGE_COUNT = 50
 LOST_FILES_REASON = "its derived files have no intact, reachable copy in the current layout"
 
@@ -97,7 +96,7 @@ class Publication:
         self._combinations_planned_at = now
         self._failed_repair_count = 0
         self._failed_targets: set[str] = set()  # No third copy is awaited on these. Later audits add it.
-        self._failure_counts_by_site = Counter[str]()  # Of the repairs since the last copy that the site has taken.
+        self._failed_sites: set[str] = set()  # Nor at these, which have failed to read a file.
         self._has_repaired_files = False  # Since the combinations were planned.
 
     @property
@@ -187,15 +186,12 @@ class Publication:
         """A full disk concerns one node, and a cut link its whole site."""
         self._failed_targets.update(copy.target_root for copy in outcome.failed_copies)
         self._failed_targets.difference_update(copy.target_root for copy in outcome.durable_copies)
-        counts = self._failure_counts_by_site
-        counts.update(audit.list_target_sites(outcome.failed_copies))
-        counts.update(dict.fromkeys(audit.list_target_sites(outcome.unreadable_copies), MAX_SITE_FAILURE_COUNT))
-        for site in audit.list_target_sites(outcome.durable_copies):
-            del counts[site]
+        self._failed_sites |= audit.list_target_sites(outcome.unreadable_copies)
+        self._failed_sites -= audit.list_target_sites(outcome.durable_copies)
 
-    def _list_awaited_sites(self, audit: Audit, copies: list[Copy]) -> list[str]:
+    def _list_awaited_sites(self, audit: Audit, copies: list[Copy]) -> set[str]:
         sites = audit.list_target_sites([copy for copy in copies if copy.target_root not in self._failed_targets])
-        return [site for site in sites if self._failure_counts_by_site[site] < MAX_SITE_FAILURE_COUNT]
+        return sites - self._failed_sites
 
     def _needs_repair(self, audit: Audit) -> bool:
         if audit.unverified_files or self._list_awaited_sites(audit, audit.copies):

@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 _ID_KEY = "cluster/v1/id"
 _MASTERS_KEY = "cluster/v1/masters"
-_DISK_PREFIX = "cluster/v1/disks/"  # A key for the address of each master that has stored the ID.
+_DISK_PREFIX = "cluster/v1/disks/"  # By address, the random IDs of each master's first and last disk.
 _ELECTION_PREFIX = "election/"  # It is empty until a master has served.
 _RETRY_INTERVAL_SECONDS = 2.0
 _LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
@@ -33,6 +33,7 @@ class ExternalEtcdStore:
         self._store = store
         self._prefix = key_prefix.removesuffix("/") + "/"
         self._id_path = id_path
+        self._disk_id_path = id_path.with_name(id_path.name + "-disk")
         self._id = id_path.read_bytes() if id_path.exists() else None
 
     async def open(
@@ -101,16 +102,20 @@ class ExternalEtcdStore:
                 f"{self._id_path} is missing, but key_prefix {self._prefix!r} has the records of this sole master; "
                 f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
             )
-        if self._id is None:
+        disk_id = self._disk_id_path.read_bytes() if self._disk_id_path.exists() else None
+        known_disk_ids = (await self.get(_DISK_PREFIX + address) or b"").split()
+        if self._id is None or disk_id not in (None, *known_disk_ids):
             await self._check_peers(master_addresses, address, probe_master)
+        if disk_id is None:
+            write_file(self._disk_id_path, [disk_id := secrets.token_hex(16).encode()])
         write_file(self._id_path, [stored_id])
         self._id = stored_id
-        await self.transact({}, masters_entry | {_DISK_PREFIX + address: b"1"})
+        await self.transact({}, masters_entry | {_DISK_PREFIX + address: b" ".join([*known_disk_ids[:1], disk_id])})
 
     async def _check_peers(
         self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
     ) -> None:
-        """A master that has lost its disk needs its peers' disks. Two empty mount points must not be a majority."""
+        """A master with another disk needs its peers, since two mount points must not be a majority."""
         known_addresses = {key.removeprefix(_DISK_PREFIX) for key in await self.get_prefix(_DISK_PREFIX)}
         if address in known_addresses:
             for peer_address in sorted(known_addresses.intersection(master_addresses) - {address}):
@@ -118,6 +123,7 @@ class ExternalEtcdStore:
                     await probe_master(peer_address)
                 except UnavailableError as error:
                     raise UnavailableError(
-                        f"{self._id_path} is missing, so this master needs its peer at {peer_address}. Mount the state "
-                        f"directory, or start that peer. If two disks are lost, copy that file from the third: {error}"
+                        f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
+                        f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
+                        f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
                     ) from error
