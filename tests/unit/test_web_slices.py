@@ -355,3 +355,12 @@ def test_empty_series_do_not_count_toward_the_limit():
 def test_background_with_an_unknown_suffix_is_not_data():
     histogram = hist.Hist.new.StrCat(["data_mu", "data_loose"], name="process").Reg(1, 0, 1).Weight()
     assert [series["label"] for series in fetch_slice(histogram)[1]["series"] if series["is_data"]] == ["data_mu"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-varied_data_shown_under_other_variation.md")
+def test_varied_data_are_not_copied_in_a_histogram_beyond_the_bin_limit():
+    regions, variations = list(map(str, range(200))), ["nominal", "up", "down"]
+    histogram = hist.Hist.new.StrCat(["dy", "muons"]).StrCat(regions).StrCat(variations).Reg(1000, 0, 1).Double()
+    histogram.fill("muons", "1", variations, 0.5).fill("muons", "0", "nominal", 0.5)
+    _, message = fetch_slice(histogram, ("series", Category("0"), Category("down"), "x"))
+    assert not any(message["series"][1]["values"])
