@@ -57,4 +57,11 @@ def test_entries_that_apply_to_a_directory(tmp_path, configuration_directory, mo
     (tmp_path / "link").symlink_to("disk")
     monkeypatch.setattr(mount_table, "read_mount_options", lambda: {tmp_path / "disk/bound": "rw"})
     (configuration_directory / "fstab").write_text("\n".join(lines).replace("{}", str(tmp_path)))
-    assert bool(mount_table.find_unmounted_declaration(f"{tmp_path}/disk/bound/dy")) == is_found
+    assert bool(mount_table.find_unmounted_declaration(f"{tmp_path}/disk/bound/dy", str(tmp_path))) == is_found
+
+
+def test_files_beside_an_empty_root_do_not_hide_its_unmounted_disk(tmp_path, configuration_directory):
+    (configuration_directory / "fstab").write_text(f"/dev/sdb {tmp_path}/store xfs\n")
+    with pytest.raises(ReadError, match="is not mounted"):
+        match_patterns(StorageRoot("empty", f"{tmp_path}/store/disk 2"), ["dy/*.root"])
+    assert match_patterns(StorageRoot("all", f"{tmp_path}/store"), ["*/dy/*.root"]).matches == [(0, "disk1/dy/a.root")]

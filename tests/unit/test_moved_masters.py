@@ -26,3 +26,12 @@ def test_masters_of_an_external_etcd_cannot_become_fewer(tmp_path):
     initialize_cluster(build_topology({"a": []}, masters=["x", "y", "z"], external_etcd=etcd), tmp_path)
     with pytest.raises(InvalidRequestError, match="has 1 of 3 masters"):
         initialize_cluster(build_topology({"a": []}, masters=["x"], external_etcd=etcd), tmp_path)
+
+
+def test_masters_that_move_together_keep_their_own_edits(tmp_path):
+    etcd = ExternalEtcdConfig(endpoints=["https://etcd.invalid:2379"], tls=TlsFiles("/ca", "/certificate", "/key"))
+    initialize_cluster(build_topology({"a": []}, masters=["y", "x", "z"], external_etcd=etcd), tmp_path)
+    edit_config(tmp_path, "master-y", user_quota_bytes=1)
+    edit_config(tmp_path, "master-x", user_quota_bytes=2)
+    configs = initialize_cluster(build_topology({"a": []}, masters=["u", "v", "z"], external_etcd=etcd), tmp_path)
+    assert [(config.name, config.user_quota_bytes) for config in configs[:2]] == [("master-u", 1), ("master-v", 2)]

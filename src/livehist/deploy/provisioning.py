@@ -122,12 +122,18 @@ def _hide_edited_paths(configs: list[NodeConfig], generated_configs: list[NodeCo
     return [hide_paths(config) if isinstance(config, SiteNodeConfig) else config for config in configs]
 
 
+def _list_master_names(configs: list[NodeConfig]) -> list[str]:
+    """Return them in the order of the topology's `masters`."""
+    masters = [config for config in configs if isinstance(config, MasterConfig)]
+    return [master.name for master in sorted(masters, key=lambda item: item.master_addresses.index(item.address))]
+
+
 def _map_moved_masters(
     directory: ConfigDirectory, previous_configs: list[NodeConfig], configs: list[NodeConfig]
 ) -> dict[str, str]:
     """Return the previous name of each master that has moved to another host, if its edits can be told."""
-    old, new = ({c.name for c in items if isinstance(c, MasterConfig)} for items in (previous_configs, configs))
-    pairs = zip(sorted(new - old), sorted(old - new), strict=False)
+    old, new = map(_list_master_names, (previous_configs, configs))
+    pairs = zip([name for name in new if name not in old], [name for name in old if name not in new], strict=False)
     return {name: previous for name, previous in pairs if directory.get_generated_path(previous).exists()}
 
 

@@ -51,8 +51,8 @@ def _remove_parent_components(location: str, pattern: str) -> str:
     return posixpath.normpath(pattern)
 
 
-def _check_mount_point(empty_directory: str) -> None:
-    if declaration := find_unmounted_declaration(empty_directory):
+def _check_mount_point(empty_directory: str, root_location: str) -> None:
+    if declaration := find_unmounted_declaration(empty_directory, root_location):
         raise ReadError(
             f"{empty_directory} is empty because the file system that {declaration.path} declares for "
             f"{declaration.mount_point} is not mounted"
@@ -91,7 +91,7 @@ def list_files(
     names = _expand_glob(location, parts, data_server_count, empty_directories.add)
     for directory in sorted(empty_directories):
         if not is_url(location):
-            _check_mount_point(join_location(location, directory))
+            _check_mount_point(join_location(location, directory), location)
         report_empty_directory(directory)
     return names
 

@@ -56,20 +56,23 @@ def _has_visible_files(directory: Path) -> bool:
     return any(not name.startswith(".") for _, _, names in os.walk(directory) for name in names)
 
 
-def find_unmounted_declaration(directory: str) -> MountDeclaration | None:
+def find_unmounted_declaration(directory: str, searched_root: str) -> MountDeclaration | None:
     """Return the entry of an unmounted file system that should hold `directory`, or the source of its bind mount.
 
-    Files below a mount point show that its entry is outdated.
+    Files that are below both a mount point and `searched_root` show that its entry is outdated. Others, such as the
+    node's state, may have been written in the absence of the file system.
     """
     if not (declarations := list(_iter_declarations())):
         return None
     mount_points, paths = read_mount_options(), [Path(os.path.realpath(directory))]
+    root = Path(os.path.realpath(searched_root))
     for path in paths:
         for item in list(declarations):
             if not path.is_relative_to(mount_point := _resolve_links(item.mount_point, mount_points)):
                 continue
             declarations.remove(item)  # A directory may be bound to itself.
-            if mount_point not in mount_points and not _has_visible_files(mount_point):
+            searched_directory = root if root.is_relative_to(mount_point) else mount_point
+            if mount_point not in mount_points and not _has_visible_files(searched_directory):
                 return item
             if {"bind", "rbind"}.intersection(item.options):
                 paths.append(Path(os.path.realpath(item.source / path.relative_to(mount_point))))
