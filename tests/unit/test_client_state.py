@@ -50,6 +50,27 @@ def test_other_thread_constructs_a_shipped_thread_local_object_with_its_argument
     assert run_with_change(project, source, expression, "LOCAL.name = 'a'") == ([20] * 3, [20] * 3)
 
 
+@pytest.mark.parametrize(
+    ("source", "expression", "change"),
+    [
+        ("CUT = contextvars.ContextVar('cut', default=20)", "CUT.get()", "CUT.set(None)"),
+        ("class Local(threading.local): cut = 20\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = None"),
+    ],
+)
+def test_none_that_overrides_a_default_is_shipped(project, source, expression, change):
+    assert run_with_change(project, source, expression, change) == ([None] * 3, [None] * 3)
+
+
+def test_thread_pool_of_a_module_is_not_a_change(project):
+    source = "from concurrent.futures import ThreadPoolExecutor\nPOOL = ThreadPoolExecutor(2)"
+    assert run_with_change(project, source, "POOL.submit(abs, -1).result()", "") == ([1] * 3, [1] * 3)
+
+
+def test_change_to_a_large_cached_table_that_compresses_is_shipped(project):
+    source = "load = functools.cache(lambda: numpy.ones(200_000))"
+    assert run_with_change(project, source, "float(load()[0])", "load()[0] = 2") == ([2.0] * 3, [2.0] * 3)
+
+
 def test_count_of_a_trial_call_in_a_context_variable_is_refused(project):
     source, expression = (
         "COUNT = contextvars.ContextVar('count', default=0)",

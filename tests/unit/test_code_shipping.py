@@ -171,7 +171,7 @@ def test_digest_is_equal_in_different_processes(project):
         @dataclasses.dataclass
         class Analysis:
             total: hist.Hist
-            def __call__(self, events): return double("Mu50" in TRIGGERS), count(events), "a" in {"a", "b", "c", "d"}
+            def __call__(self, events): return double(len(TRIGGERS)), count(events), "a" in {"a", "b", "c", "d"}
         print(build_bundle(Analysis(hist.Hist.new.Reg(3, 0, 1).Double()))[0].digests)
     """
     assert run_script(project, source, PYTHONHASHSEED="1") == run_script(project, source, PYTHONHASHSEED="2")

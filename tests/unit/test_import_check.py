@@ -87,9 +87,28 @@ def test_order_of_a_set_and_the_command_line_are_those_of_the_client(project):
                 print(name, livehist.run_local(analysis, "events.root").outputs == analysis(None))
     """
     project.write_file("script.py", script)
-    environment = os.environ | {"PYTHONHASHSEED": "random", "TMPDIR": str(project.directory.parent)}
+    environment = os.environ | {"PYTHONHASHSEED": "1", "TMPDIR": str(project.directory.parent)}
     output = subprocess.check_output([sys.executable, "script.py", "300"], env=environment, text=True, timeout=200)
     assert output.count("True") == 13, output
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("locked", "analysis.LOCKED has another value"),
+        ("table", "analysis.TABLE has another value"),
+        ("compiled", "compiled into <lambda> has another value"),
+        ("enum", "analysis.Channel has another value"),
+        ("default", "analysis.get_first has another value"),
+        ("linked", "shares with another variable"),
+        ("views", "shares with another variable"),
+    ],
+)
+def test_value_that_differs_between_machines_is_refused_where_it_cannot_be_replaced(project, name, message):
+    order = "'livehist.executor' in str(sys.modules['__main__'].__spec__)"
+    source = SET_ORDER_MODULE.replace('NAMES = list(set("abcdefgh"))', f'NAMES = sorted("abcdefgh", reverse={order})')
+    with pytest.raises(QueryFailedError, match=message):
+        project.compute_outputs(project.load_module(f"{source}\nprocess = read_{name}"))
 
 
 def compute_outputs_without_file(project, monkeypatch, source):

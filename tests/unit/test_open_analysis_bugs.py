@@ -107,3 +107,17 @@ def test_variable_that_describes_the_machine_needs_no_ptrace(project, monkeypatc
     monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: [])
     source = "import sys\nMAIN = str(sys.modules['__main__'].__spec__)\ndef process(events): return bool(MAIN) + 0"
     assert project.compute_outputs(project.load_module(source)) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a file that differs in each import cannot be told from one that the client wrote"
+)
+def test_import_may_write_a_temporary_file_with_its_time(project, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(project.directory))
+    analysis = project.load_module("""
+        import pathlib, tempfile, time
+        PATH = pathlib.Path(tempfile.mkdtemp(), "log.txt")
+        PATH.write_text(str(time.time_ns()))
+        def process(events): return int(PATH.exists())
+    """)
+    assert project.compute_outputs(analysis) == 3

@@ -10,6 +10,7 @@ import re
 import threading
 from collections import deque
 from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import PurePath
@@ -101,12 +102,15 @@ def list_members(owner: Any) -> dict[str, Any]:
     return members
 
 
-def _omit_resources(values: dict[str, Any]) -> dict[str, Any]:
-    """A thread or context creates its own connection or session, which is absent or None until then."""
+def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -> dict[str, Any]:
+    """A thread or context creates its own connection or session, which is absent or None until then.
+
+    None counts if it overrides a default.
+    """
     settings = {}
     for name, value in values.items():
         with suppress(Exception):
-            if value is not None and AnalysisPickler().dump_bytes(value):
+            if (value is not None or get_default(name) is not None) and AnalysisPickler().dump_bytes(value):
                 settings[name] = value
     return settings
 
@@ -126,9 +130,11 @@ def _list_parts(value: Any) -> Sequence[Any]:
         case Collection() if type(value).__module__.startswith("numba.typed."):  # Its attributes hold only an address.
             return list(value.items() if hasattr(value, "items") else value)
         case threading.local():
-            return [_omit_resources(vars(value))]
+            return [_omit_resources(vars(value), lambda name: getattr(type(value), name, None))]
         case ContextVar():
-            return [value.name, _omit_resources(get_context_values(value))]
+            return [value.name, _omit_resources(values := get_context_values(value), lambda _: values.get("default"))]
+        case ThreadPoolExecutor():  # The names of its threads have a count of the process's pools.
+            return [value._max_workers, value._initializer, value._initargs]
         case CodeType():
             return [_describe_instructions(value), value.co_consts]
         case CellType():
