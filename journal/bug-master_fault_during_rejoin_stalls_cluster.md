@@ -4,11 +4,12 @@
 - **Symptom:** If the leader is killed while a master with an empty disk is an etcd learner, no view is served until it
   returns, although two masters run.
 - **Cause:** The two voters are both needed for a quorum, and so for the learner's promotion.
-- **Status:** Open. No option has been shown to be safe.
+- **Status:** Open. Before the old member's removal commits, no safe fix exists. After it, the stall follows from this
+  project's rule that an empty disk catches up before it votes, and not from an impossibility.
 
 | Option | Why it was rejected |
 | --- | --- |
-| Add the empty member as a voter instead of a learner | It would vote before it has caught up. |
+| Add the empty member as a voter instead of a learner | It would vote before it has caught up. With a new ID after the removal, Raft permits that; the rule does not. |
 | Let the surviving voter force a new cluster | Before the old member's removal is committed, the survivor may lack commits that only the other two had. For the time after it, see below. |
 | Serve views from the survivor without a quorum | Before that removal, the survivor's state may be older than a view that a client has seen. The script's later window would be safe for reads, but needs a second read path without a term, and would still commit nothing. It was not built. |
 
@@ -32,5 +33,13 @@ and it would have to survive C's next loss of its disk. Naming one survivor in a
 
 The gain would be small. From the removal to the promotion took 0.1 to 0.2 s in those runs, with a small database. The part
 that no protocol can serve lasts from the loss of the disk until its master runs again.
+
+## The independent check
+
+A second model agreed with leaving this open, and made three objections:
+
+- A voter with a new ID is safe in Raft. In its one run on plain etcd, B and an empty C kept every write and committed without A.
+- C could probably arbitrate if its decision were bound to its new disk's ID. Nobody has tested that.
+- With a large database, the time from the removal to the promotion is longer than measured here.
 
 - **Test:** `test_voter_and_learner_answer_without_the_other_voter`, expected to fail.
