@@ -18,7 +18,7 @@ from livehist.model.queries import ChunkFailure, FailureKind, Status
 from tests.simulation.checker import Checker
 from tests.simulation.cluster import get_parent
 from tests.simulation.executors import SimulatedExecutors
-from tests.simulation.scripted import CHUNK_COUNT, FAULT_SECONDS, run_script
+from tests.simulation.scripted import CHUNK_COUNT, FAULT_SECONDS, compute_outcome, run_script
 
 UNREPLICATED = (("s0-root",), ("s1-root",))
 
@@ -324,3 +324,21 @@ def test_cancellation_replaces_a_stop(monkeypatch, has_stopped):
     check_other_status = Checker._check_status
     monkeypatch.setattr(Checker, "_check_status", check_status)
     run_script(monkeypatch, stop_and_cancel, fixed_bytes=20_000_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-views_apart_under_faults.md")
+def test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover(monkeypatch):
+    async def pause_leader(script):
+        await script.wait_until(lambda: len(script.history.commits) == 3, 20)
+        await asyncio.sleep(2.5)
+        (host := script.cluster.list_leaders()[0]).process.pause()
+        host.disturbed_until = script.world.kernel.now + 8
+        await asyncio.sleep(8)
+        host.process.resume()
+        gaps.extend(second.time - first.time for first, second in itertools.pairwise(script.history.commits[1:]))
+
+    gaps, options = [], {"unavailable_timeout": 60}
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_COUNT", 240)
+    if error := compute_outcome(monkeypatch, pause_leader, 3, fixed_bytes=20_000_000, options=options).error:
+        raise RuntimeError(error)
+    assert max(gaps) < 5

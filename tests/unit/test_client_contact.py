@@ -10,7 +10,7 @@ from livehist.client.connection import LeaderConnection
 from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
 from livehist.master.client_contact import ClientContact
 from livehist.master.server import MasterServer
-from livehist.model.client_messages import Leader
+from livehist.model.client_messages import Leader, ListQueries, Queries
 from livehist.model.node_messages import LeaderUnreachable
 from livehist.transport.interface import Request, Response
 from tests.unit.storage_fakes import run_with_virtual_clock
@@ -66,3 +66,18 @@ def test_follower_tells_the_leader_that_a_client_cannot_reach_it(is_leader_reach
         with contextlib.suppress(UnavailableError):
             connection._probe_master(address)
     assert messages == [("leader:1", LeaderUnreachable("token"))] * (not is_leader_reachable)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=NotLeaderError, reason="journal/bug-leader_unreachable_for_clients_keeps_term.md"
+)
+@run_with_virtual_clock
+async def test_follower_serves_a_client_that_alone_cannot_reach_the_leader():
+    async def call_leader(*_, **__):
+        return Response(Queries([]), b"")
+
+    settings = SimpleNamespace(name="follower", address="follower:1", master_addresses=["leader:1", "follower:1"])
+    follower = MasterServer(settings, SimpleNamespace(call=call_leader), None, None)
+    follower._election.leader_address = "leader:1"
+    reply = await follower.handle_request(Request(ListQueries("id"), b"", await follower.authenticate_user("valid")))
+    assert reply.message == Queries([])

@@ -72,3 +72,11 @@ def test_timeout_restarts_when_a_site_without_an_error_returns():
     for now, errors_by_site in [(0, {"b": "full"}), (5, {"a": None, "b": None}), (100, {"b": "full"})]:
         errors.update_errors(errors_by_site, TIMEOUT_SECONDS, now)
     assert not errors.may_end_final_round(["b"])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-skim_fails_although_untried_workers_have_room.md")
+def test_site_has_no_error_while_a_worker_is_untried_however_long_the_attempts_take():
+    failures = StartupFailures()
+    for index, worker in enumerate("abc"):
+        failures.record_failure(worker, now := index * MAX_SEARCH_SECONDS)
+    assert not failures.has_round_failed(list("abcd"), [], now)
