@@ -41,19 +41,23 @@ class Drains:
         self._replicas = blobs.replicas
         self._workers = workers
         self._tasks = tasks
-        self._attach_deadline = get_time() + REATTACH_TIMEOUT_SECONDS
+        self._attach_deadlines: dict[str, float] = {}
 
     async def drain_node(self, name: str) -> bool:
         """Start or continue the drain, and return whether it has ended."""
         if (is_drained := await self._workers.drain_node(name)) is not None:
+            self._attach_deadlines.pop(name, None)
             return is_drained
         states = await run_all(self._get_master_state(replica.address) for replica in self._replicas)
         others = dict(zip(self._replicas, states, strict=True))
         target = next((replica for replica, state in others.items() if state and state.name == name), None)
         if target is None:
-            if get_time() < self._attach_deadline:  # A new leader knows only the sub-masters that have attached.
+            # A sub-master is unknown until it attaches again after a pause, a restart or a failover.
+            if get_time() < self._attach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
                 return False
+            del self._attach_deadlines[name]
             raise NotFoundError(f"no worker, and no reachable sub-master or master, is named {name[:200]!r}")
+        self._attach_deadlines.pop(name, None)
         del others[target]
         if not others:  # A sole master has no successor.
             return True
