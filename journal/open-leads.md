@@ -5,21 +5,18 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Part | Lead |
 | --- | --- |
-| Queries | `cancel()` or a second writer between publication and `complete`. `cancel()` during a publication at the quota. |
-| | Printed output that saturates a slow control link. A short `result(timeout)` that never finishes a large transfer. |
-| | With a blocked site, an `unavailable_timeout` of 300 s or more may never expire. A stale `has_log_error` may end a query `incomplete`. |
-| | Under faults, checked histories had views 5 to 9.9 s apart. |
-| Masters | Not tried: etcd 3.6 and 3.7, NOSPACE, restoring an external etcd, a leftover `disk-is-current` or `force-new-cluster`. |
-| | A lost manifest blob may block every drain. All upgraded clusters share one cluster ID. |
-| Derived data | On slow links, concurrent copies time out together. `verify_dataset` may call an intact copy changed if its source had lost the index. |
-| Inputs | An S3 root's status 403 for absent keys would block registrations. Not tried: HTTPS, `roots://`, Delphes. |
-| | Regressions: `dy/../tt/*.root` is refused; a fileset's `tree` key is refused even if it equals `treename`; XRootD globs fail at a directory of mode 711, or with a wildcard above the export. |
-| | If another client holds open an XRootD file that an identical copy has replaced, a query outlasts `unavailable_timeout`. |
-| Analyses | The leads of the import check, with its regressions, are in executor-import-check.md. |
-| | Regression: a numba global that changes in each chunk now recompiles, unlike in plain Python. |
-| Values | Regression: `(Muon_pt[0]>20)+(Muon_pt[1]>20)<2` in `draw` selects other events than ROOT. |
-| | 25 data sets with a fixed axis of 10 processes exceed the limit of 200 series. uproot's `to_hist()` fails after `hadd` extends labels. |
-| | parquet-testing's ARROW-RS-GH-11261 file aborts `run_local`. An `njit` helper that is passed as an argument reads out of bounds locally. |
-| | Not tried: `hist.Hist(h)` after growth, views from `ak.flatten(axis=None)`, the order of categories inside a class with its own addition. |
-
-No second model has tried to break the fixes of G2, G4, G5, G8 and G10 to G14.
+| Queries | Printed output that saturates a slow control link. Clocks that run at different rates. |
+| | A client that waits in `result()` sends nothing for 30 s, so another client's faulty route may end the leader's term. |
+| | With 18 workers and the emulated WAN on five cores, leaders lost their terms every 15 s, and the cluster did not recover in 20 minutes. |
+| | A friend of 20,000 files had no view for 9 s before any fault. |
+| Masters | Not tried: etcd 3.6 and 3.7, NOSPACE at 8 GiB, a moved sole master that still runs. |
+| | A moved master with an external etcd skips the check of its disk. A master that is upgraded on a full disk may never delete blobs. |
+| | Workers store no cluster ID, so a master and its only sub-master that both start empty serve as a new cluster. They delete nothing. |
+| | Five etcd tests failed in one run on an overloaded machine; their names were not recorded. |
+| Inputs | Not tried: Delphes, a real S3, autofs, and comparing a server's stored checksum. |
+| Analyses | Regression: 1,500 sets that share objects with large arrays take 40 to 50 s to submit, against 2.4 s. |
+| | A module's cyclic set can disagree with a list that was built from it. |
+| | A trial call's value goes unnoticed if the script also calls an unrelated method with the setter's name on a local variable. |
+| | Seeds from a count of calls that bypass numpy's seeding, such as `PCG64(1).jumped(count)`. |
+| | With `requirements`, a killed start of a template is retried only after 60 s. Not tried: Yama. |
+| Pages | Colours repeat beyond ten series. |
