@@ -2,6 +2,7 @@
 
 import json
 import math
+from collections import defaultdict
 
 from tests.history.evidence import compute_digest
 from tests.history.history import Violation
@@ -93,7 +94,7 @@ def check_contents(history, reference):
 
 def check_samples(history):
     """Equal submissions select the same events, and an estimate of the event count is the size of the data set."""
-    selections = {}
+    selections, calls_by_key = {}, defaultdict(set)
     for query in history.queries:
         for view in _list_distinct_views(query):
             size = sum(stop - first for *_, first, stop in query.submission["datasets"]) * query.layout.events_per_file
@@ -101,7 +102,13 @@ def check_samples(history):
                 yield query.build_violation("sample", view, f"the scaled event count is {estimate}, expected {size}")
             if sample := query.submission.get("sample"):
                 key = json.dumps([query.submission["datasets"], sample])
-                selections[key] = selections.get(key, False) | (query.layout.count_chunks(view["coverage"]) > 0)
+                events = query.layout.count_chunks(view["coverage"]) > 0
+                selections[key] = selections.get(key, False) | events
+                calls_by_key[key].update(history.layout.list_calls(events))
+                if sum(stop - start for _, start, stop in calls_by_key[key]) > selections[key].sum():
+                    yield query.build_violation("sample", view, "covers part of a range that another view has whole")
+                if view["status"] == "complete" and not all(events[item.chunk_index] for item in query.executions):
+                    yield query.build_violation("sample", view, "a chunk was started outside the sample")
                 if selections[key].sum() * query.layout.chunk_size > view["total_event_count"]:
                     yield query.build_violation("sample", view, "covers other events than equal submissions")
 

@@ -13,8 +13,9 @@ import livehist
 from tests.history import workloads
 from tests.history.analyses import SKIM_STEP, compute_signature, process_spectrum
 from tests.history.checker import check_history
-from tests.history.content_checks import check_samples
+from tests.history.content_checks import check_contents, check_samples
 from tests.history.driver import FAULT_SEQUENCES, draw_schedule
+from tests.history.durability_checks import check_executions
 from tests.history.evidence import compute_digest, summarize_view
 from tests.history.history import History, Layout
 from tests.history.records import FORMAT_VERSION, decode_ranges, encode_ranges, format_file_name, iter_records
@@ -294,6 +295,29 @@ def test_skim_must_have_the_rows_of_its_coverage(find_violated_rules):
 def test_calls_of_a_sample_are_its_runs_of_events_within_each_cluster():
     events = np.array([0, 1, 1, 1, 1, 0, 1, 0, 0, 0, 0, 1], bool)
     assert Layout(2, 6, 3).list_calls(events) == [(0, 1, 3), (0, 3, 5), (1, 0, 1), (1, 5, 6)]
+
+
+@pytest.mark.parametrize(
+    ("listed_stop", "content_stop", "late_starts", "expected_rules"),
+    [(600, 600, [], set()), (550, 550, [], {"sample"}), (600, 599, [], {"contents"}), (600, 600, [500], {"redone"})],
+    ids=["correct", "part of a call", "an event is absent", "a saved call is repeated"],
+)
+def test_sampled_query_is_checked_by_call(correct_records, listed_stop, content_stop, late_starts, expected_rules):
+    def build_sampled_view(sequence, stop, content_stop):
+        events = np.zeros(LAYOUT.file_count * LAYOUT.events_per_file, bool)
+        events[400:content_stop] = True
+        digests = {key: compute_digest(reference.compute_sampled_output(key, events)) for key in KEYS[:2]}
+        fields = {"sequence": sequence, "committed_at": 110, "digests": digests, "keys": KEYS[:2]}
+        return correct_records["view1"] | fields | {"coverage": encode_ranges([("data", name, 400, stop)])}
+
+    reference, name, submission = Reference(LAYOUT), format_file_name("single", 0), correct_records["submit"]
+    starts = [(100, 400), (100, 500), *((120, start) for start in late_starts)]
+    fields = {"node": "worker0", "query_id": submission["query_id"], "file": name}
+    records = [correct_records["setup"], submission | {"sample": 0.25}]
+    records += [build_sampled_view(1, listed_stop, content_stop), build_sampled_view(2, 600, 600)]
+    history = History(records + [fields | {"time": time, "start": start} for time, start in starts])
+    violations = [*check_samples(history), *check_contents(history, reference), *check_executions(history, True)]
+    assert {violation.rule for violation in violations} == expected_rules
 
 
 def test_equal_samples_must_select_the_same_events(correct_records):

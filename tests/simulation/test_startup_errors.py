@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from livehist.model.queries import Status
+from tests.simulation.runner import run_seed
 from tests.simulation.scripted import run_script
 
 
@@ -60,3 +61,7 @@ def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet(monkey
     monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 60.0)
     options = {"unavailable_timeout": 25}
     run_script(monkeypatch, recover_site, worker_count=1, unstartable_workers=["s0w0", "s1w0"], options=options)
+
+
+def test_sites_that_cannot_start_a_chunk_are_tried_within_the_liveness_limit():
+    assert run_seed(2398).error is None

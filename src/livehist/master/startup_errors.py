@@ -3,6 +3,9 @@
 import math
 from collections.abc import Collection, Mapping
 
+# With the failures before the sites' errors, it outlasts a change of leader, during which no code can be fetched.
+MIN_TIMEOUT_SECONDS = 7.0
+
 
 class StartupErrors:
     """The errors since the job's last finished packet.
@@ -27,7 +30,7 @@ class StartupErrors:
             self._failing_since, self._final_sites = math.inf, set()
         elif errors_by_site:
             self._failing_since = min(self._failing_since, now)
-        if now - self._failing_since >= timeout:
+        if now - self._failing_since >= max(timeout, MIN_TIMEOUT_SECONDS):
             self._final_sites |= self._current_sites - previous_sites
 
     def list_usable_sites(self, sites: Collection[str]) -> list[str]:

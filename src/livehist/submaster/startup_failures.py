@@ -8,7 +8,8 @@ MIN_BACKOFF_SECONDS = 0.5
 MAX_BACKOFF_SECONDS = 8.0
 ROTATION_SECONDS = 2.0  # For this long after a failure, chunks go only to the workers that are next in turn.
 SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again.
-MIN_FAILURE_SECONDS = 10.0  # Longer than a change of leader, during which no code can be fetched.
+MIN_FAILURE_SECONDS = 3.0  # A job with one chunk spends this at each site in turn.
+MIN_ROUND_SECONDS = 10.0  # Unless all workers have failed.
 MIN_FAILED_WORKER_COUNT = 3
 MAX_SEARCH_SECONDS = 120.0  # Until then, a site has no error while one of its workers has not been tried.
 
@@ -56,7 +57,7 @@ class StartupFailures:
             return False
         if now - self._failing_since < MAX_SEARCH_SECONDS and self._list_untried(workers):
             return False
-        has_lasted = now - min(self._round.values(), default=now) >= MIN_FAILURE_SECONDS
+        has_lasted = now - min(self._round.values(), default=now) >= MIN_ROUND_SECONDS
         return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.keys() >= set(workers)
 
     def set_site_error(self, message: str, now: float) -> None:
