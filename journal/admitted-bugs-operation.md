@@ -14,4 +14,4 @@ The earlier journal admits these. Each row says what became of it.
 | Executors of one user's environment share /dev/shm | By design: they have one owner. |
 | The AES-GCM framing of large payloads has had one review | No fault is known. It was not reviewed again. |
 | Workers under an unprivileged account were not tried | The isolation and limit tests pass under `nobody`. That run found one regression (bug-numba_directory_and_memfd_escape_limits.md). |
-| Runs on separate machines, and the sweep of 100,000 seeds, predate the last fixes | Still true. |
+| Runs on separate machines, and the sweep of 100,000 seeds, predate the last fixes | Still true. The sweep of ea5baec failed two seeds, whose causes are fixed ([results](history-checks.md)). |

@@ -13,3 +13,5 @@
 - **Test:** `test_delivery_is_answered_with_trailers_while_it_is_decoded`,
   `test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there`,
   `test_full_garbage_collection_is_deferred_while_the_heap_is_large`
+
+**Still open under overload.** At b344d39, at a load average of about 100 on 32 cores, the script counted 8 deliveries that timed out. Both queries completed in time.

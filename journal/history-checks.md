@@ -457,3 +457,18 @@ All on four cores of a machine whose load average was 90 to 300, so the lags say
 
 The first run also had 4,321 false violations. Samples now take parts of clusters, while the checker still expected whole
 chunks, and no test runs the long workload. It now checks sampled queries by event, and their outputs bit for bit.
+
+The run with seed 5 was then made twice more, each time beside other work.
+
+| Run | Outcome |
+| --- | --- |
+| Five cores, at d09e19a | Abandoned unchecked after 25 minutes. The WAN emulator starved, and leaders lost their terms every 15 s. |
+| 22 cores, at b25371a | **Failed.** 203 faults, 30 drains, 1,236 queries, 13,257 views; none was wrong, and no saved chunk ran again. [A drain's error](bug-drain_of_paused_submaster_not_found.md) ended the run before its reboots and audit. **25 violations of `lag`, up to 14.7 s.** |
+
+The report lists ten of the 25. Nine belong to two full disks of a master just after another had returned with an empty or old one:
+[the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). One, of 11.2 s, fell during two drains and is unexplained.
+
+## Sweeps of the simulator
+
+At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](bug-stale_refusal_ends_query_for_disk_space.md), and in
+seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bug-unstartable_query_fails_late.md) with seed 2398.

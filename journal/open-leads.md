@@ -8,6 +8,7 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | Queries | Printed output that saturates a slow control link. Clocks that run at different rates. |
 | | A client that waits in `result()` sends nothing for 30 s, so another client's faulty route may end the leader's term. |
 | | With 18 workers and the emulated WAN on five cores, leaders lost their terms every 15 s, and the cluster did not recover in 20 minutes. |
+| | One view lagged by 11.2 s during the drains of a master and a sub-master, without a fault of a master. |
 | | A friend of 20,000 files had no view for 9 s before any fault. |
 | Masters | Not tried: etcd 3.6 and 3.7, NOSPACE at 8 GiB, a moved sole master that still runs. |
 | | A moved master with an external etcd skips the check of its disk. A master that is upgraded on a full disk may never delete blobs. |
