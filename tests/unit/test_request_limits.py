@@ -78,7 +78,7 @@ def test_external_etcd_of_such_a_release_is_refused(tmp_path):
     store = EtcdStore([], None)
     store._call_any_member = lambda *_, is_idempotent: asyncio.sleep(0, {"version": "3.5.1"})
     with pytest.raises(InvalidRequestError, match=r"external_etcd is etcd 3\.5\.1"):
-        asyncio.run(ExternalEtcdStore(store, "livehist", tmp_path / "id").open(["master"]))
+        asyncio.run(ExternalEtcdStore(store, "livehist", tmp_path / "id").open(["master"], "master", None))
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux allocates blocks beyond a file's end")
