@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import socket
 import subprocess
 
 import psutil
@@ -12,8 +11,9 @@ import psutil
 from livehist.errors import UnavailableError
 from livehist.storage.etcd.member import EtcdMember, EtcdPeer, EtcdTlsFiles
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
+from tests.storage_servers import reserve_port
 
-# An address per test process, so that no other test takes the port of a stopped member.
+# An address per test process, so that concurrent tests can use the same fixed ports.
 HOST = f"127.{1 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
 
 
@@ -42,9 +42,7 @@ class EtcdCluster:
         self.member_options = member_options
         self.tls = create_tls_files(directory) if has_tls else None
         self.ssl_context = self.tls and self.tls.create_context(is_server=False)
-        with contextlib.ExitStack() as stack:
-            ports = [stack.enter_context(socket.create_server((HOST, 0))).getsockname()[1] for _ in range(6)]
-        self.peers = {name: EtcdPeer(name, HOST, ports.pop(), ports.pop()) for name in "abc"}
+        self.peers = {name: EtcdPeer(name, HOST, reserve_port(), reserve_port()) for name in "abc"}
         self.gateways = {name: EtcdGateway(peer.endpoint, self.ssl_context) for name, peer in self.peers.items()}
         self.stores = []
         self.store = self.create_store("abc")

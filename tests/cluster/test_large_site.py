@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import socket
 import time
 
 import hist
@@ -10,6 +9,7 @@ import numpy as np
 
 import livehist
 from livehist.testing.generator import generate_dataset
+from tests.storage_servers import reserve_port
 
 WORKER_COUNT = 5
 BIN_COUNT = 50_000
@@ -41,8 +41,7 @@ def test_round_sums_histograms_whose_categories_differ_between_workers(tmp_path)
     roots = {"cern": tmp_path}
     generate_dataset(roots, "dy", file_count=1, event_count=WORKER_COUNT)
     expected = livehist.run_local(build_analysis(0), list(tmp_path.glob("dy/*.root")), chunk_size=1).outputs
-    with socket.create_server(("127.0.0.1", 0)) as free_socket:
-        port = free_socket.getsockname()[1]
+    port = reserve_port()
     with livehist.LocalCluster(roots, WORKER_COUNT, node_settings={"submaster": {"metrics_port": port}}) as cluster:
         client = cluster.connect()
         client.register_dataset("dy", "dy/*.root")
