@@ -1,20 +1,20 @@
 # Faults of analysis code that the journal and the documents admitted
 
-| Admission | Outcome |
-| --- | --- |
-| A trial call's count of calls enters every chunk. | [Refused](bug-known_w3_w4_trial_call_state.md). |
-| A value that a trial call left, and that no chunk modifies, is used by every chunk. | [Refused](bug-known_w3_w4_trial_call_state.md) for a global or attribute that the first call sets from its events. Any other cannot be told from a setting, and gives what a further call in the client's process gives. |
-| Packages with extension modules are not reset between chunks. | [Fixed](bug-known_w5_w6_state_not_restored.md) for the options of pandas. Open for others: their state is partly in C, and a fork per chunk would lose all loaded tables and compiled code. |
-| A package's change that stores a thread or connection is kept. | No bug: it is a resource, which each chunk would otherwise create again and leak. |
-| Large tables are compared by `==`. | [Fixed](bug-known_w5_w6_state_not_restored.md). |
-| An absolute path is refused only if the code spells it out. | Fixed for [the home directory](bug-known_w7_w8_client_inputs_dropped.md) and for paths in module variables. Refusing every other miss would refuse `if os.path.exists("/cvmfs")`. |
-| A variable that the standard library reads is unset. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for the time zone and the account name. The locale belongs to the numeric profile. |
-| A file or variable that only C code or a subprocess looks for is absent. | Open. inotify reported no failed lookup. A dangling link under each withheld name did record one in its access time, but it blocks creating that name, and covers no absolute path or variable. Tracing every system call would slow all analyses, and `getenv` makes none. Sending everything would store the client's tokens with the query. |
-| A call that configures an installed package is dropped. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for `pandas.set_option`, and for [direct setters in pure Python](bug-package_configured_by_call.md). Open for others. |
-| Installed packages' numba code, and code with `boundscheck=False`, has no bounds checks. | No bug: it behaves as in a single process. The helpers of a `livehist.jit` loop are checked. |
-| A split changes rounding and random streams, so equality needs the same chunks and splits. | No fix: a single process's floating-point sums and streams depend on its chunks too, and a chunk that does not fit must be split. `view.splits` reproduces the result. |
-| Equality needs the workers' library versions, instruction set and C library. | No fix: other libraries compute other bits. Nodes and clients with other versions are refused or get an environment. |
-| The operating system's randomness, and numba's generators in the analysis's threads, are not reproduced. | No bug: they differ between two runs of a single process too, and are independent between chunks. |
-| Objects that are declared shared or read-only are not restored. | No bug: the user has declared them constant. Attributes of loggers and numba functions [are restored](bug-numba_state_between_chunks.md). |
+| ID | Admission | Outcome |
+| --- | --- | --- |
+| W3 | A trial call's count of calls enters every chunk. | [Refused](bug-known_w3_w4_trial_call_state.md). |
+| W4 | A value that a trial call left, and that no chunk modifies, is used by every chunk. | [Refused](bug-known_w3_w4_trial_call_state.md) for a global or attribute that the first call sets from its events. Any other cannot be told from a setting, and gives what a further call in the client's process gives. |
+| W5, X20 | Packages with extension modules are not reset between chunks. | [Fixed](bug-known_w5_w6_state_not_restored.md) for the options of pandas. Open for others: their state is partly in C, and a fork per chunk would lose all loaded tables and compiled code. |
+| W5 | A package's change that stores a thread or connection is kept. | No bug: it is a resource, which each chunk would otherwise create again and leak. |
+| W6 | Large tables are compared by `==`. | [Fixed](bug-known_w5_w6_state_not_restored.md). |
+| W7 | An absolute path is refused only if the code spells it out. | Fixed for [the home directory](bug-known_w7_w8_client_inputs_dropped.md) and for paths in module variables. Refusing every other miss would refuse `if os.path.exists("/cvmfs")`. |
+| W7 | A variable that the standard library reads is unset. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for the time zone and the account name. The locale belongs to the numeric profile. |
+| W7, X21 | A file or variable that only C code or a subprocess looks for is absent. | Open. inotify reported no failed lookup. A dangling link under each withheld name did record one in its access time, but it blocks creating that name, and covers no absolute path or variable. Tracing every system call would slow all analyses, and `getenv` makes none. Sending everything would store the client's tokens with the query. |
+| W8, X21 | A call that configures an installed package is dropped. | [Fixed](bug-known_w7_w8_client_inputs_dropped.md) for `pandas.set_option`, and for [direct setters in pure Python](bug-package_configured_by_call.md). Open for others. |
+| W12 | Installed packages' numba code, and code with `boundscheck=False`, has no bounds checks. | No bug: it behaves as in a single process. The helpers of a `livehist.jit` loop are checked. |
+| B8, D6 | A split changes rounding and random streams, so equality needs the same chunks and splits. | No fix: a single process's floating-point sums and streams depend on its chunks too, and a chunk that does not fit must be split. `view.splits` reproduces the result. |
+| X19 | Equality needs the workers' library versions, instruction set and C library. | No fix: other libraries compute other bits. Nodes and clients with other versions are refused or get an environment. |
+| X20 | The operating system's randomness, and numba's generators in the analysis's threads, are not reproduced. | No bug: they differ between two runs of a single process too, and are independent between chunks. |
+| X20 | Objects that are declared shared or read-only are not restored. | No bug: the user has declared them constant. Attributes of loggers and numba functions [are restored](bug-numba_state_between_chunks.md). |
 
 tests/unit/test_open_analysis_bugs.py has a test of each open row.
