@@ -11,12 +11,9 @@ worker. That adds the segments' pages at each check. `kernel.shmall` was rejecte
 sum with other memory. An executor without its own namespace gets ENOSYS from `shmget`, since its segments would outlive it.
 
 A second model found that detached segments hid behind shared mappings of the same size; they are now added to those.
-Of mappings and of files in memory, only the larger sum counts, since a file may be mapped. Unmapped files beside
-anonymous shared mappings can therefore reach twice the limit. Telling them apart needs `smaps`, which an unprivileged
-worker cannot read for an untraceable process.
+Anonymous shared mappings are [added to files in memory](bug-shared_mappings_and_files_reach_twice_the_limit.md) too.
 
 **Cost.** A worker holds six descriptors per executor instead of five. System V shared memory is unavailable with
 `requirements=`, and on a worker without mount namespaces.
 
 **Test.** `test_detached_system_v_memory_adds_to_shared_mappings`, and `tests/unit/test_executor_memory_kinds.py`.
-`test_files_in_memory_add_to_anonymous_shared_mappings` shows the remainder, as an expected failure.

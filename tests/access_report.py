@@ -4,8 +4,8 @@ ACCESS_REPORT_HOOK = """
 import contextlib, os, pathlib, sys
 from livehist.system import isolation
 
-def isolate_and_report(*arguments, isolate_process=isolation.isolate_process):
-    isolate_process(*arguments)
+def isolate_and_report(*arguments, isolate_process=isolation.isolate_process, **options):
+    isolate_process(*arguments, **options)
     secrets = [os.getenv("BEARER_TOKEN")]
     for name in ("home/private", "token", "hidden"):
         with contextlib.suppress(OSError):

@@ -104,23 +104,6 @@ def test_detached_system_v_memory_adds_to_shared_mappings(cluster):
         run_query(cluster, fill_detached_segments, 6, 20)
 
 
-def fill_files_and_mapping(events):
-    with mmap.mmap(-1, 6 * FILE_BYTES) as mapping:
-        for index in range(6):
-            Path(f"/dev/shm/{index}").write_bytes(bytes(FILE_BYTES))
-            mapping.write(bytes(FILE_BYTES))
-        time.sleep(3)
-    return 1
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the larger of the two counts")
-def test_files_in_memory_add_to_anonymous_shared_mappings(cluster):
-    if run_query(cluster, fill_detached_segments, 1, 0) == {errno.ENOSYS}:
-        pytest.skip("without a mount namespace, executors have no /dev/shm")
-    with pytest.raises(livehist.LivehistError, match="memory limit"):
-        run_query(cluster, fill_files_and_mapping)
-
-
 @pytest.mark.parametrize(("kind", "exits"), [("group", False), ("orphan", False), ("orphan", True)])
 def test_no_descendant_outlives_its_executor(cluster, kind, exits):
     duration = f"90.{os.getpid()}{len(kind)}{exits:d}"

@@ -34,7 +34,7 @@ if os.fork():
 renewed_paths = ["agent/token", directory + ".token"] if os.path.isdir("agent") else []
 hidden_paths = ["state", "node.toml", "data/private", "home", *renewed_paths]
 rules = Rules(hidden_paths, ["state/index", "home/python"], ["state/code/own"], renewed_paths)
-isolation.isolate_process(mechanisms, rules)
+isolation.isolate_process(mechanisms, rules, is_inspected=True)
 
 def get_access(name):
     access = ""
@@ -114,6 +114,55 @@ def test_confined_process_has_only_the_granted_access(directory, user_id, mechan
             shared_file.name: "a" if MOUNT_NAMESPACE in mechanisms else "",
         }
         assert measure_access(directory, user_id, mechanisms, expected) == expected
+
+
+SIBLING_SCRIPT = """
+import contextlib, os, sys
+from livehist.system import isolation
+from livehist.system.access_rules import Rules
+from livehist.system.linux import set_process_option
+
+user_id, *mechanisms = sys.argv[1:]
+os.setuid(int(user_id))
+set_process_option(4, 1)  # PR_SET_DUMPABLE
+if not set(mechanisms) <= set(isolation.list_available_mechanisms()):
+    sys.exit(77)
+
+def print_readable_files(pid):
+    for name in ("environ", "maps", "mem", "fd/0", "root/proc/version"):
+        with contextlib.suppress(PermissionError):
+            os.close(os.open(f"/proc/{pid}/{name}", os.O_RDONLY))
+            print(name, end=" ")
+    print(flush=True)
+
+def fork_confined_process():
+    if (pid := os.fork()) == 0:
+        isolation.isolate_process(mechanisms, Rules([], [], []), is_inspected=True)
+    return pid
+
+(ready_reader, ready_writer), (end_reader, end_writer) = os.pipe(), os.pipe()
+if (target_pid := fork_confined_process()) == 0:
+    os.close(end_writer)
+    os.close(ready_writer)
+    os.read(end_reader, 1)
+    os._exit(0)
+os.close(ready_writer)
+os.read(ready_reader, 1)
+if sibling_pid := fork_confined_process():
+    os.waitpid(sibling_pid, 0)
+print_readable_files(target_pid)
+"""
+
+
+@pytest.mark.parametrize("mechanisms", [[], [MOUNT_NAMESPACE], [LANDLOCK], [MOUNT_NAMESPACE, LANDLOCK]], ids="+".join)
+def test_executor_can_be_inspected_by_its_daemon_but_not_by_a_sibling(user_id, mechanisms):
+    command = [sys.executable, "-c", SIBLING_SCRIPT, str(user_id), *mechanisms]
+    process = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, text=True)
+    if process.returncode == 77:
+        pytest.skip(f"this kernel does not permit {mechanisms}")
+    sibling_names, daemon_names = map(str.split, process.stdout.splitlines())
+    assert sibling_names == []
+    assert "maps" in daemon_names or not mechanisms
 
 
 @pytest.mark.parametrize("has_nested_mount", [False, True])

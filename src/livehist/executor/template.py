@@ -55,7 +55,8 @@ def _limit_resources(memory_limit_bytes: int, file_limit_bytes: int) -> None:
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     with suppress(ValueError):  # The inherited limit is lower.
         resource.setrlimit(resource.RLIMIT_FSIZE, (file_limit_bytes, file_limit_bytes))
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    with suppress(ValueError):  # The inherited limit is 0.
+        resource.setrlimit(resource.RLIMIT_CORE, (1, 1))  # Unlike 0, it also prevents a dump into a crash handler.
 
 
 def _redirect_output(descriptor: int) -> None:
@@ -198,7 +199,7 @@ class Template:
             writable_paths=[assignment.scratch_directory, str(numba_directory), *self._inherited_paths],
             renewed_paths=settings.renewed_paths,
         )
-        isolation.isolate_process(self._mechanisms, rules)
+        isolation.isolate_process(self._mechanisms, rules, is_inspected=True)
         log_bytes = 0 if self._log_descriptor is None else os.fstat(self._log_descriptor).st_size
         _limit_resources(settings.memory_limit_bytes, settings.scratch_limit_bytes + log_bytes)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from livehist.system.memory import measure_shared_mappings
+
 _BLOCK_BYTES = 512
 
 
@@ -30,9 +32,12 @@ def _map_open_files(pids: Iterable[int], prefix: str) -> dict[int, int]:
     return block_count_by_inode
 
 
-def measure_memory_files(*pids: int) -> int:
-    """Return the bytes in the files of `memfd_create` that `pids` have open."""
-    return _BLOCK_BYTES * sum(_map_open_files(pids, "/memfd:").values())
+def measure_memory_files(*pids: int, includes_mappings: bool) -> int:
+    """Return the bytes in the open files of `memfd_create` of `pids`, optionally with their shared mappings (slow)."""
+    mapping_pids = pids if includes_mappings else ()
+    size_by_inode = {inode: size for pid in mapping_pids for inode, size in measure_shared_mappings(pid).items()}
+    size_by_inode |= {inode: _BLOCK_BYTES * count for inode, count in _map_open_files(pids, "/memfd:").items()}
+    return sum(size_by_inode.values())
 
 
 def measure_disk_usage(directory: Path, *pids: int) -> int:

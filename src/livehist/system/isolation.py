@@ -42,8 +42,17 @@ def _drop_capabilities() -> None:
     call_libc("capset", header, struct.pack("=6I", kept, kept, 0, 0, 0, 0))
 
 
-def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
-    """Irreversibly confine this single-threaded process and its descendants, and change its directory to /."""
+def _get_user_namespace() -> str:
+    return os.path.realpath("/proc/self/ns/user")
+
+
+def isolate_process(mechanisms: Container[str], rules: Rules, is_inspected: bool = False) -> None:
+    """Irreversibly confine this single-threaded process and its descendants, and change its directory to /.
+
+    With `is_inspected`, an unprivileged daemon can read its mappings and descriptors, provided that Landlock or user
+    namespaces keep the confined processes from tracing each other.
+    """
+    user_namespace = _get_user_namespace()
     set_process_option(_PR_SET_NO_NEW_PRIVS, 1)
     os.chdir("/")  # A working directory inside a hidden path would stay readable.
     paths = {access: rules.list_paths(access) for access in Access}
@@ -54,7 +63,8 @@ def isolate_process(mechanisms: Container[str], rules: Rules) -> None:
     with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
         deny_system_calls(has_ipc_namespace=MOUNT_NAMESPACE in mechanisms)
     _drop_capabilities()
-    deny_tracing()
+    is_separated = LANDLOCK in mechanisms or _get_user_namespace() != user_namespace
+    set_process_option(_PR_SET_DUMPABLE, int(is_inspected and is_separated))
 
 
 def _is_mechanism_available(mechanism: str) -> bool:

@@ -4,7 +4,7 @@ import ctypes
 import os
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
@@ -16,6 +16,8 @@ SEGMENT_TABLE_PATH = "/proc/sysvipc/shm"
 _MADV_COLLAPSE = 25
 _FILLED_BLOCK_BYTES, _MAX_FILLED_BLOCK_COUNT = 32 << 10, 1024
 _ANONYMOUS_MAPPING = re.compile(rb"^(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?$", re.MULTILINE)
+_SHARED_MAPPING = re.compile(rb"^(\w+)-(\w+) .w.s \w+ \S+ (\d+) +(?:/dev/zero |/memfd:|\[anon_shmem:)", re.MULTILINE)
+_FIELD = re.compile(rb"(\w+): +(\d+) kB")
 _PROCESS_MEMORY = re.compile(rb"\nRssAnon:\s*(\d+).*?\nRssShmem:\s*(\d+).*?\nVmSwap:\s*(\d+)", re.DOTALL)
 
 
@@ -101,11 +103,59 @@ def measure_process_memory(pid: int) -> ProcessMemory | None:
     return ProcessMemory() if b"\nState:\tZ" in status else None
 
 
-def measure_private_bytes(pid: int) -> int:
-    """Return the memory that only this process has written, or 0 if it has ended or may not be inspected. Slow."""
-    with suppress(OSError, ValueError):
-        return _sum_fields(Path(f"/proc/{pid}/smaps_rollup"), "Private_Dirty:") << 10
-    return 0
+def _read_process_file(pid: int, name: str) -> bytes:
+    """Return nothing if the process has ended or no descriptor is free. Raises `PermissionError`."""
+    try:
+        return Path(f"/proc/{pid}/{name}").read_bytes()
+    except PermissionError:
+        raise
+    except OSError:
+        return b""
+
+
+class _AnonymousMemory(NamedTuple):
+    private_bytes: int
+    proportional_bytes: int  # Each page is divided among the processes that map it.
+    total_bytes: int
+
+
+def _measure_anonymous_memory(pid: int) -> _AnonymousMemory:
+    try:
+        sizes = {name: int(value) << 10 for name, value in _FIELD.findall(_read_process_file(pid, "smaps_rollup"))}
+    except PermissionError:  # It is untraceable, so all its pages count as private.
+        total_bytes = (measure_process_memory(pid) or ProcessMemory()).anonymous_bytes
+        return _AnonymousMemory(total_bytes, total_bytes, total_bytes)
+    private_bytes = sizes.get(b"Private_Dirty", 0)
+    proportional_bytes = sizes.get(b"Pss_Anon", private_bytes)  # Linux 5.3 added it.
+    return _AnonymousMemory(min(private_bytes, proportional_bytes), proportional_bytes, sizes.get(b"Anonymous", 0))
+
+
+def measure_descendant_bytes(pid: int, descendant_pids: Collection[int]) -> int:
+    """Return the resident anonymous memory that `descendant_pids` hold beyond that of `pid`. Slow.
+
+    The private sum omits pages that descendants share with each other, and the proportional sum a part of those that
+    `pid` shares with its parent.
+    """
+    if not descendant_pids:
+        return 0
+    ancestor, *descendants = map(_measure_anonymous_memory, (pid, *descendant_pids))
+    proportional_bytes = sum(item.proportional_bytes for item in (ancestor, *descendants)) - ancestor.total_bytes
+    return max(proportional_bytes, sum(item.private_bytes for item in descendants))
+
+
+def measure_shared_mappings(pid: int) -> dict[int, int]:
+    """Return the size by inode of the writable mappings of anonymous shared memory and memory files.
+
+    Such memory keeps its pages whether or not a process has them in its page table, so only the size bounds it.
+    """
+    try:
+        mappings = _SHARED_MAPPING.findall(_read_process_file(pid, "maps"))
+    except PermissionError:  # It is untraceable, so all its shared pages count, under a key that is no inode.
+        return {-pid: (measure_process_memory(pid) or ProcessMemory()).shared_bytes}
+    size_by_inode: dict[int, int] = defaultdict(int)
+    for start, stop, inode in mappings:
+        size_by_inode[int(inode)] += int(stop, 16) - int(start, 16)
+    return size_by_inode
 
 
 def measure_segment_bytes(table_descriptor: int) -> tuple[int, int]:

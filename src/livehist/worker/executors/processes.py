@@ -22,7 +22,12 @@ from livehist.system.channel import AsyncChannel
 from livehist.system.descendants import list_descendants
 from livehist.system.disk_usage import measure_disk_usage, measure_memory_files
 from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
-from livehist.system.memory import ProcessMemory, measure_private_bytes, measure_process_memory, measure_segment_bytes
+from livehist.system.memory import (
+    ProcessMemory,
+    measure_descendant_bytes,
+    measure_process_memory,
+    measure_segment_bytes,
+)
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 
@@ -120,7 +125,7 @@ class ExecutorProcess:
             if self._segment_table_descriptor is not None:
                 attached_bytes, detached_bytes = measure_segment_bytes(self._segment_table_descriptor)
                 file_bytes += attached_bytes
-            # Files may be mapped too, so a sum could count twice.
+            # `file_bytes` includes the mapped pages, but only as of the last scan.
             shared_bytes = max(memory.shared_bytes, file_bytes) + detached_bytes
             self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
         return self.memory_bytes
@@ -134,10 +139,13 @@ class ExecutorProcess:
             self.scan_memory()
 
     def scan_memory(self) -> None:
-        """Measure the memory files, and the children that `scan_resources` has found."""
+        """Measure the memory files and shared mappings, and the children that `scan_resources` has found."""
         if self._pid is not None:
-            pids = self._child_pids
-            byte_counts = sum(map(measure_private_bytes, pids)), measure_memory_files(self._pid, *pids)
+            pids, memory = self._child_pids, measure_process_memory(self._pid) or ProcessMemory()
+            # Most executors share only the page of `status`, and reading their mappings would take milliseconds.
+            includes_mappings = bool(pids) or max(memory.shared_bytes, self._memory_file_bytes) > mmap.PAGESIZE
+            file_bytes = measure_memory_files(self._pid, *pids, includes_mappings=includes_mappings)
+            byte_counts = measure_descendant_bytes(self._pid, pids), file_bytes
             self._child_bytes, self._memory_file_bytes = (0, 0) if self.is_killed else byte_counts
 
     def measure_cpu_seconds(self) -> float:
