@@ -37,14 +37,14 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | Concurrent copies time out together on slow links | The timeout allows for 16 copies that share 1 MB/s (`tests/unit/test_copy_timeouts.py`). On a slower link, a drain fails with that cause. No timeout at all would let one hung disk stop a query's repairs. |
 | Audits log corrupt files that are intact | Fixed: an audit hashed the surplus copies that it had just deleted (`tests/unit/test_derived_repair.py`). |
 | Empty metadata whose first term commits nothing passes for upgraded | Fixed: its records decide, and not its term (`tests/unit/test_history.py`). |
-| The first start after an upgrade is on empty disks | The sites have no ID yet, so they adopt the empty cluster's and then refuse the real one. Nothing is deleted, and the remedy in the message works. |
+| The first start after an upgrade is on empty disks | The nodes have no ID yet, so they adopt the empty cluster's and then refuse the real one. Nothing is deleted, and the remedy in the message works. |
 | An empty disk hears a peer of another cluster first | By reading, it may keep that ID and wait. Its log names the cause, and it has no data to lose. |
 | Masters of an external etcd that were moved to new addresses | Not tried. By reading, their first start skips the check of their disks. |
 | A master that is upgraded on a full disk | Not tried. By reading, it deletes no blob until it has space to store etcd's cluster ID. |
 | NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |
 | A removed master that still runs | `cluster init` refuses to remove a member. Not tried for a sole master that was moved. |
-| Workers do not store the cluster ID | A master and its only sub-master that both start empty serve as a new cluster. Job tags keep the workers' files. With the ID on workers, every one of them would need a manual step before an intended new start. |
+| Workers do not store the cluster ID | [Fixed](bug-empty_master_and_submaster_serve_as_new_cluster.md). Reading that code also showed [a loss after a restore](bug-restored_master_and_submaster_delete_later_skim.md). |
 
 The tests of the retention clock and of evicted requests were run against seven mutations of those fixes. One survived: an
 interval that omits the reading before it. It has its own test now.

@@ -33,13 +33,29 @@ def get_path(cluster, root, file):
     return cluster.get_node(name).state_directory / "derived" / name / "files" / file.name
 
 
+def get_identity_path(node):
+    return node.state_directory / CLUSTER_ID_FILE_NAME
+
+
+def delete_identities(cluster, *names):
+    for name in names:
+        cluster.kill_node(name)
+        get_identity_path(cluster.get_node(name)).unlink(missing_ok=True)
+    for name in names:
+        cluster.restart_node(name)
+
+
 def replace_master_state(cluster, saved_name, restored_name):
-    directory = cluster.get_node("master-0").state_directory
-    cluster.kill_node("master-0")
+    replace_state(cluster, "master-0", saved_name, restored_name)
+
+
+def replace_state(cluster, node_name, saved_name, restored_name):
+    directory = cluster.get_node(node_name).state_directory
+    cluster.kill_node(node_name)
     directory.rename(directory.with_name(saved_name))
     directory.with_name(restored_name).mkdir(0o700, exist_ok=True)
     directory.with_name(restored_name).rename(directory)
-    cluster.restart_node("master-0")
+    cluster.restart_node(node_name)
 
 
 def wait_for_collection(cluster, client):
@@ -65,14 +81,29 @@ def test_master_with_an_empty_state_directory_serves_nothing_and_deletes_nothing
         with monkeypatch.context() as patch:
             patch.setattr(client._connection, "_reconnect_timeout", 1.0)
             wait_until(lambda: is_refused(client))
-        (identity_path := cluster.get_node("submaster-site").state_directory / CLUSTER_ID_FILE_NAME).unlink()
-        cluster.restart_node("submaster-site")
-        wait_until(identity_path.exists)
+        delete_identities(cluster, "submaster-site", "worker-site-0")
         wait_for_collection(cluster, client)
-        identity_path.unlink()
-        cluster.restart_node("submaster-site")
+        cluster.kill_node("master-0")
+        delete_identities(cluster, "submaster-site", "worker-site-0")
         replace_master_state(cluster, "mount_point", "disk")
         assert read_rows(client.download_dataset("skim", tmp_path / "download")).id.tolist() == IDS
+
+
+@pytest.mark.parametrize("sites", ["a", "ab"])
+def test_master_and_submaster_with_empty_state_directories_serve_nothing(data_directory, monkeypatch, sites):
+    with livehist.LocalCluster(dict.fromkeys(sites, data_directory), workers_per_site=1) as cluster:
+        submit_skim(client := cluster.connect(), "skim", "*.root").result(120)
+        wait_until(lambda: all(get_identity_path(node).exists() for node in cluster.nodes if node.role != "master"))
+        cluster.kill_node("master-0")
+        replace_state(cluster, "submaster-a", "submaster_disk", "submaster_mount_point")
+        replace_master_state(cluster, "disk", "mount_point")
+        wait_until(get_identity_path(cluster.get_node("submaster-a")).exists)
+        with monkeypatch.context() as patch:
+            patch.setattr(client._connection, "_reconnect_timeout", 1.0)
+            wait_until(lambda: is_refused(client))
+        replace_master_state(cluster, "mount_point", "disk")
+        replace_state(cluster, "submaster-a", "submaster_mount_point", "submaster_disk")
+        assert read_ids(client, "skim") == IDS
 
 
 def test_master_from_a_backup_keeps_the_files_of_later_queries(data_directory, tmp_path):

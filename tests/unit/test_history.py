@@ -6,11 +6,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from livehist.control.cluster_identity import ClusterIdentity
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.history import History
 from livehist.model.codec import encode
 from livehist.model.control_messages import Report
-from livehist.submaster.cluster_identity import ClusterIdentity
 
 
 def build_store(records):

@@ -10,6 +10,7 @@ import psutil
 
 from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import get_settings_path
+from livehist.control.cluster_identity import IdentityFile
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.environment.profile import get_profile
@@ -23,7 +24,6 @@ from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
 from livehist.model.files import StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
-from livehist.submaster.cluster_identity import load_identity, save_identity
 from livehist.submaster.server import SubmasterServer
 from livehist.system.access_rules import list_credential_paths
 from livehist.system.cpu_slowdown import CpuSlowdown
@@ -91,8 +91,7 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         network=network,
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
         file_service=DerivedService(_create_file_service(config, store.root, resources), store, network),
-        identity=load_identity(Path(config.state_directory)),
-        save_identity=lambda identity: save_identity(Path(config.state_directory), identity),
+        identity_file=IdentityFile(Path(config.state_directory)),
         is_disk_hung=watchdog.is_hung,
     )
     return Assembly(server, [server.run, watchdog.run])
@@ -158,6 +157,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         ),
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
+        identity_file=IdentityFile(Path(config.state_directory)),
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
     )

@@ -38,6 +38,7 @@ from livehist.model.client_messages import Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, JobEvents, Report
 from livehist.model.derived_messages import LocateRoots, RootServers
+from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import FailureKind, Status
 from livehist.outputs.partial import Partial
@@ -154,7 +155,8 @@ class Leader:
         if self.records_loaded.is_set():
             if not self._foreign_sites.accept_report(report, self._history.cluster_id):
                 return
-            self._history.check_term_token(report.term_token)
+            for token in (report.term_token, *report.worker_term_tokens):
+                self._history.check_term_token(token)
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
@@ -165,12 +167,7 @@ class Leader:
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
-            if not self._machine.children:
-                if isinstance(request.message, Mutation) and not (self._table.queries or self.catalog.list_entries()):
-                    await (
-                        self._foreign_sites.wait_for_first_report()
-                    )  # The state directory may be an empty mount point.
-                self._foreign_sites.check_absence()
+            await self._check_foreign_sites(request.message)
             if isinstance(request.message, VerifyDataset):
                 await self._suspect_dataset(request.message.name, request.user)
             # The lease depends on clock rates. Only this read proves that no later term has answered a client.
@@ -191,6 +188,14 @@ class Leader:
                 artifacts = await map_bounded(self._get_artifact, digests, MAX_CONCURRENT_ARTIFACT_READS)
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
+
+    async def _check_foreign_sites(self, message: Message) -> None:
+        """Metadata without records may be an empty mount point, which the nodes of the master's host can share."""
+        is_empty = not (self._table.queries or self.catalog.list_entries())
+        if is_empty and isinstance(message, Mutation):
+            await self._foreign_sites.wait_for_first_worker()
+        if is_empty or not any(site.capacity.slots_by_worker for site in self._machine.children.values()):
+            self._foreign_sites.check_absence()
 
     def _get_committer(self, job_id: str) -> Committer:
         return self._runner.committers[self._machine.jobs[job_id].spec.query_id]

@@ -16,7 +16,7 @@ from livehist.model.message import Message
 from livehist.model.queries import ChunkFailure, Job, LogRecord, Usage
 
 MAX_LOG_RECORDS_PER_JOB = 100
-CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-master.
+CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-master or a worker.
 
 
 class Capacity(Struct):
@@ -133,8 +133,9 @@ class Report(Message):
     there nor in `removed_job_ids` is unchanged.
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
-    A sub-master's `cluster_id` is that of the first directive that it ever got. A leader with another one ignores it.
-    Its `term_token` is that of the last directive, also from before a restart.
+    `cluster_id` is that of the first directive that the child ever got. A parent with another one ignores it.
+    `term_token` is that of the last directive, also from before a restart. A sub-master adds the `worker_term_tokens`
+    that no leader has checked, and the name and cluster ID of one `foreign_worker`.
     """
 
     name: str
@@ -154,6 +155,8 @@ class Report(Message):
     cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.
     cluster_id: str = ""
     term_token: str = ""
+    worker_term_tokens: list[str] = []
+    foreign_worker: tuple[str, str] | None = None
 
 
 class Assignment(Struct, array_like=True):
@@ -243,7 +246,7 @@ class Directive(Message):
     needs_capacity: bool = False
     profile: dict[str, str] | None = None
     report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
-    cluster_id: str = ""  # Only a leader sends these two. See `History`.
+    cluster_id: str = ""  # These two come from the leader. See `History`.
     term_token: str = ""
 
 

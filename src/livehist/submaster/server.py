@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from livehist import metrics
 from livehist.catalog.site_scan import handle_site_request
+from livehist.control.cluster_identity import IdentityFile
 from livehist.control.commands import Merge, Send
 from livehist.control.relay import (
     CALL_TIMEOUT_SECONDS,
@@ -29,12 +30,12 @@ from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
 from livehist.storage.interface import BlobStore
-from livehist.submaster.cluster_identity import ClusterIdentity
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
 from livehist.submaster.outbox import Batch
 from livehist.submaster.root_relay import handle_root_request
 from livehist.submaster.rounds import Round
 from livehist.submaster.shard_gather import perform_round
+from livehist.submaster.site_identity import SiteIdentity
 from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
 from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
 
@@ -55,16 +56,14 @@ class SubmasterServer:
         network: Network,
         batch_log: BlobStore,
         file_service: FileServer,
-        identity: ClusterIdentity | None = None,
-        save_identity: Callable[[ClusterIdentity], None] | None = None,
+        identity_file: IdentityFile | None = None,
         is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
         capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
         self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
         self._profile = profile
         self._is_disk_hung = is_disk_hung
-        self._identity = identity or ClusterIdentity()
-        self._save_identity = save_identity
+        self._identity = SiteIdentity(identity_file or IdentityFile())
         self._network = network
         self._batch_log = batch_log
         self._file_service = file_service
@@ -85,11 +84,11 @@ class SubmasterServer:
         if not self._is_recovered:
             return
         match message:
-            case Report():
+            case Report() if self._identity.accept_report(message):
                 self._machine.receive_report(message, get_time())
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
-                self._adopt_identity(message)
+                self._identity.adopt_directive(message, self._tasks)
                 self._cancel_stale_deliveries()
                 if message.needs_capacity:  # A new connection costs a batch three round trips.
                     self._tasks.spawn(self._network.open_connection(message.address))
@@ -123,12 +122,6 @@ class SubmasterServer:
 
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
-
-    def _adopt_identity(self, directive: Directive) -> None:
-        if directive.term_token not in ("", self._identity.term_token):
-            self._identity = self._identity.adopt_term(directive.cluster_id, directive.term_token)
-            if self._save_identity is not None:
-                self._tasks.spawn(asyncio.to_thread(self._save_identity, self._identity))
 
     async def _receive_partial(self, job_id: str, sender: str, payload: Buffer) -> Receipt:
         is_accepted = False
@@ -170,7 +163,9 @@ class SubmasterServer:
                 # A sub-master that cannot log or spill falls silent, so that its chunks and workers go elsewhere.
                 case Send(address, message) if not self._is_disk_hung():
                     if isinstance(message, Report):
-                        message.cluster_id, message.term_token = self._identity.cluster_id, self._identity.term_token
+                        self._identity.complete_report(message)
+                    elif isinstance(message, Directive) and not message.needs_capacity:
+                        self._identity.complete_directive(message)
                     self._network.send(address, message)
                 case Merge():
                     self._tasks.spawn(self._merge_partials(command))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from livehist import metrics
+from livehist.control.cluster_identity import IdentityFile
 from livehist.control.commands import Send
 from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import MAX_TICK_GAP_SECONDS
@@ -58,6 +59,7 @@ class WorkerServer:
         file_service: FileServer,
         create_executors: Callable[[FetchArtifacts], Executors],
         column_cache_bytes: int = 0,
+        identity_file: IdentityFile | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
     ) -> None:
@@ -67,6 +69,7 @@ class WorkerServer:
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile
+        self._identity_file = identity_file or IdentityFile()
         self._measure_cpu_slowdown = measure_cpu_slowdown
         self._is_disk_hung = is_disk_hung
         self._network = network
@@ -95,6 +98,7 @@ class WorkerServer:
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 parent_incarnation = self._machine.uplink.parent_incarnation
                 self._machine.receive_directive(message, now)
+                self._identity_file.adopt_directive(message, self._tasks)
                 self._executors.end_jobs(message.ended_job_ids)
                 if self._machine.uplink.parent_incarnation != parent_incarnation:
                     # Otherwise a query on an idle site waits for a TLS handshake with every worker.
@@ -138,6 +142,8 @@ class WorkerServer:
             match command:
                 case Send(address, message):
                     if isinstance(message, Report):
+                        identity = self._identity_file.identity
+                        message.cluster_id, message.term_token = identity.cluster_id, identity.term_token
                         message.cpu_slowdown = self._measure_cpu_slowdown()
                         message.executor_job_ids = self._executors.list_job_ids()
                         self._unanswered_report = self._unanswered_report or message

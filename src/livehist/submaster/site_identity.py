@@ -1,0 +1,63 @@
+"""Compares the workers' identities with the sub-master's, whose disk may be as empty or as old as the master's."""
+
+import logging
+import math
+
+from cachetools import TTLCache
+
+from livehist.control.cluster_identity import IdentityFile
+from livehist.model.control_messages import Directive, Report
+from livehist.tasks import TaskSet, get_time
+
+MAX_FOREIGN_WORKER_COUNT = 1000
+FOREIGN_WORKER_TIMEOUT_SECONDS = 10.0  # An ignored worker tries the other sub-masters in turn.
+
+logger = logging.getLogger(__name__)
+
+
+class SiteIdentity:
+    """A worker keeps its term token until a leader has checked it, and has saved the outcome. See `History`."""
+
+    def __init__(self, file: IdentityFile) -> None:
+        self._file = file
+        self._foreign_ids_by_worker = TTLCache[str, str](
+            MAX_FOREIGN_WORKER_COUNT, FOREIGN_WORKER_TIMEOUT_SECONDS, get_time
+        )
+        self._checked_tokens = {""}
+        self._sequences_by_unchecked_token: dict[str, float] = {}  # Of the first report that has listed each.
+
+    def accept_report(self, report: Report) -> bool:
+        """Return whether the worker belongs to the sub-master's cluster, or to no cluster yet."""
+        cluster_id = self._file.identity.cluster_id
+        if cluster_id.startswith(report.cluster_id):
+            self._foreign_ids_by_worker.pop(report.name, None)
+            if report.term_token not in self._checked_tokens:
+                self._sequences_by_unchecked_token.setdefault(report.term_token, math.inf)
+            return True
+        if not report.cluster_id.startswith(cluster_id):  # Otherwise the next directive decides.
+            if report.name not in self._foreign_ids_by_worker:
+                logger.error("worker %s belongs to cluster %s, not to %s", report.name, report.cluster_id, cluster_id)
+            self._foreign_ids_by_worker[report.name] = report.cluster_id
+        return False
+
+    def adopt_directive(self, directive: Directive, tasks: TaskSet) -> None:
+        self._file.adopt_directive(directive, tasks)
+        if directive.term_token:
+            self._checked_tokens.add(directive.term_token)
+            for token, sequence in list(self._sequences_by_unchecked_token.items()):
+                if sequence <= directive.acknowledged_sequence:
+                    self._checked_tokens.add(token)
+                    del self._sequences_by_unchecked_token[token]
+
+    def complete_report(self, report: Report) -> None:
+        """`report` goes to the masters."""
+        report.cluster_id, report.term_token = self._file.identity.cluster_id, self._file.identity.term_token
+        report.worker_term_tokens = list(self._sequences_by_unchecked_token)
+        report.foreign_worker = next(iter(self._foreign_ids_by_worker.items()), None)
+        for token, sequence in self._sequences_by_unchecked_token.items():
+            self._sequences_by_unchecked_token[token] = min(sequence, report.sequence)
+
+    def complete_directive(self, directive: Directive) -> None:
+        """`directive` goes to a worker."""
+        directive.cluster_id = self._file.identity.cluster_id
+        directive.term_token = "" if self._sequences_by_unchecked_token else self._file.identity.term_token

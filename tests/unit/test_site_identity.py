@@ -1,0 +1,63 @@
+"""A sub-master whose disk is as empty or as old as the master's, and workers that know better."""
+
+import asyncio
+
+import pytest
+
+from livehist.control.cluster_identity import IdentityFile
+from livehist.errors import UnavailableError
+from livehist.master.foreign_sites import ForeignSites
+from livehist.model.control_messages import Directive, Report
+from livehist.submaster.site_identity import SiteIdentity
+
+
+def build_report(name, sequence=1, **fields):
+    return Report(name, "", "", sequence, 0.0, "", 0, **fields)
+
+
+def send_directive(site, term_token, acknowledged_sequence=0):
+    directive = Directive("", "", 1, "", acknowledged_sequence, 0.0, cluster_id="ours", term_token=term_token)
+    site.adopt_directive(directive, tasks=None)
+
+
+def take_report(site, sequence=1):
+    site.complete_report(report := build_report("site", sequence))
+    return report
+
+
+def get_worker_token(site):
+    site.complete_directive(directive := Directive("", "", 1, "", 0, 0.0))
+    return directive.term_token
+
+
+def test_foreign_worker_is_ignored_and_reported_until_it_has_no_id():
+    async def check_worker():
+        site, sites = SiteIdentity(IdentityFile()), ForeignSites()
+        assert not site.accept_report(build_report("worker", cluster_id="theirs"))
+        assert take_report(site).foreign_worker is None
+        send_directive(site, "first")
+        assert not site.accept_report(build_report("worker", cluster_id="theirs"))
+        assert sites.accept_report(take_report(site), "ours")
+        with pytest.raises(UnavailableError, match="worker worker belongs to cluster theirs"):
+            sites.check_absence()
+        assert site.accept_report(build_report("worker"))
+        assert sites.accept_report(take_report(site), "ours")
+        sites.check_absence()
+
+    asyncio.run(check_worker())
+
+
+def test_worker_keeps_an_unknown_token_until_a_leader_has_saved_its_check():
+    async def check_tokens():
+        site, report = SiteIdentity(IdentityFile()), build_report("worker", cluster_id="ours", term_token="lost")
+        send_directive(site, "restored")
+        assert site.accept_report(report)
+        assert take_report(site, sequence=5).worker_term_tokens == ["lost"]
+        for token, acknowledged_sequence in [("restored", 4), ("", 5)]:
+            send_directive(site, token, acknowledged_sequence)
+            assert (get_worker_token(site), take_report(site, sequence=6).worker_term_tokens) == ("", ["lost"])
+        send_directive(site, "restored", acknowledged_sequence=5)
+        assert site.accept_report(report)
+        assert (get_worker_token(site), take_report(site).worker_term_tokens) == ("restored", [])
+
+    asyncio.run(check_tokens())
