@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 from collections import Counter
 from pathlib import Path
@@ -229,13 +230,24 @@ def test_profile_whose_squares_overflow_is_refused_by_name(tmp_path):
         export_view(create_view(lambda: {"profile": profile}), tmp_path / "a.root")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=subprocess.CalledProcessError, reason="journal/bug-hadd_refuses_rntuple_names.md"
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+@pytest.mark.parametrize(
+    ("name", "field", "encoded_name", "encoded_field"),
+    [("pt > 2.5", "pt", "pt%20>%202%2E5", "pt"), ("muons", "Muon.PT\\", "muons", "Muon%2EPT%5C")],
 )
-@pytest.mark.parametrize(("name", "field"), [("signal region", "pt"), ("muons", "Muon.PT")])
-def test_hadd_merges_an_rntuple_with_a_dot_or_space_in_a_name(tmp_path, hadd_path, name, field):
-    outputs = {name: Column(ak.Array([[{field: 1.5}]])), "count": 1}
-    assert merge_exports(tmp_path, hadd_path, [outputs, outputs])["count"].values().item() == 2
+def test_hadd_merges_an_rntuple_with_a_dot_or_space_in_a_name(
+    tmp_path, hadd_path, name, field, encoded_name, encoded_field
+):
+    column = Column(ak.Array([[{field: 1.5}]]))
+    outputs = {name: column, "signal region": {name: column, "loose muons": column}, "count": 1}
+    merged = merge_exports(tmp_path, hadd_path, [outputs, outputs])
+    assert merged["count"].values().item() == 2
+    prefix = "livehist%2Fmergeable%2Fsignal%20region%2F"
+    for key in (encoded_name, prefix + encoded_name, f"{prefix}loose%20muons"):
+        assert merged[key].arrays()["values"].tolist() == [[{encoded_field: 1.5}]] * 2
+    with uproot.open(tmp_path / "0.root") as file:
+        table = file[json.loads(file["signal region/loose muons"])["table"]]
+        assert table.arrays()["values"].tolist() == [[{encoded_field: 1.5}]]
 
 
 @pytest.mark.filterwarnings("ignore:hadd cannot merge")
@@ -247,10 +259,43 @@ def test_hadd_keeps_the_rows_beside_an_empty_column_without_a_type(tmp_path, had
     assert [merged[name].arrays()["values"].tolist() for name in ("all", nested_name)] == [2 * rows] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-hadd_loses_rows_beside_empty_column.md")
-def test_hadd_keeps_the_rows_of_a_column_whose_type_differs_between_exports(tmp_path, hadd_path):
-    outputs_of_files = [{"signal": {"events": Column(np.array(rows))}} for rows in ([], [3, 4])]
-    assert merge_exports(tmp_path, hadd_path, outputs_of_files)["signal/events"].num_entries == 2
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+@pytest.mark.parametrize(
+    ("key", "first", "second"),
+    [
+        ("signal", np.array([]), np.array([3, 4])),
+        ("signal", np.array([1.5]), np.array([3, 4])),
+        ("signal", ak.Array([[], []]), ak.Array([[3]])),
+        ("signal", ak.Array([3]), ak.Array([3, None])),
+        ("signal", ak.Array([3, None]), ak.Array([3])),
+        ("signal", np.array([]), ak.Array([3, None])),
+        ("signal", ak.Array({"a": [1], "b": [2]}), ak.Array({"a": [1]})),
+        (None, ak.Array({"a": [1]}), ak.Array({"a": [1], "b": [2]})),
+    ],
+)
+def test_hadd_fails_instead_of_dropping_data_of_another_type(tmp_path, hadd_path, capfd, key, first, second):
+    outputs_of_files = [{"events": Column(values)} for values in (first, second)]
+    with pytest.raises(subprocess.CalledProcessError):
+        merge_exports(tmp_path, hadd_path, [{key: outputs} if key else outputs for outputs in outputs_of_files])
+    assert re.search(r"events_(needs_in_every_input|is_empty)|Error.*events", capfd.readouterr().err)
+
+
+def test_hadd_merges_columns_whose_types_are_compatible(tmp_path, hadd_path):
+    columns_by_name = {
+        "empty_last": [np.array([3, 4]), np.array([])],
+        "empty_first": [np.array([]), np.array([3.0, 4.0])],
+        "typed_empty_first": [np.array([], int), np.array([3, 4])],
+        "parameters": [ak.with_parameter([3], "__doc__", "text"), np.array([4])],
+        "order": [ak.Array({"values": [3], "b": [1.5]}), ak.Array({"b": [1.5], "values": [4]})],
+    }
+    outputs_of_files = [
+        {"signal": {name: Column(columns[index]) for name, columns in columns_by_name.items()}} for index in (0, 1)
+    ]
+    merge_exports(tmp_path, hadd_path, outputs_of_files)
+    subprocess.run([hadd_path, "total.root", "sum.root", "1.root", "0.root"], cwd=tmp_path, check=True, timeout=100)
+    with uproot.open(tmp_path / "total.root") as file:
+        actual = {name: sorted(file[f"signal/{name}/values"].array()) for name in columns_by_name}
+    assert actual == {name: [3, 3, 4, 4] for name in columns_by_name}
 
 
 def test_slices_do_not_depend_on_the_number_of_fixed_categories(tmp_path, hadd_path):

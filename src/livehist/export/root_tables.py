@@ -3,7 +3,7 @@
 import json
 import re
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import awkward as ak
@@ -12,7 +12,7 @@ import xxhash
 from livehist.export.contents import METADATA_DIRECTORY
 
 _COPY_DIRECTORY = f"{METADATA_DIRECTORY}/mergeable"
-_RESERVED_CHARACTER = re.compile(r"[/. ]")
+_RESERVED_CHARACTER = re.compile(r"[/. \\\x00-\x1f\x7f]")  # The RNTuple specification forbids them in names.
 _CHECKSUM = struct.Struct("<Q")
 _ELEMENT_COUNT = struct.Struct("<i")
 _LOCATOR = struct.Struct("<iQ")  # Size, offset.
@@ -96,12 +96,20 @@ def _encode_field_names(records: ak.Array) -> ak.Array:
     return ak.from_buffers(json.loads(form.to_json(), object_hook=encode_node), length, buffers)
 
 
+def _fits_tree(columns: Mapping[str, ak.Array]) -> bool:
+    return all(
+        _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter.
+        for field, column in columns.items()
+    )
+
+
 class TableWriter:
     """Writes the tables among `output_names` to `file`, a writable uproot directory."""
 
-    def __init__(self, file: Any, output_names: Iterable[str]) -> None:
+    def __init__(self, file: Any, output_names: Collection[str]) -> None:
         self._file = file
-        self._top_names = {name.partition("/")[0] for name in output_names}
+        self._output_names = output_names
+        self._top_names = {_encode_name(name.partition("/")[0]) for name in output_names}
         self._placeholder_names: set[str] = set()
         self.copy_names: list[str] = []
 
@@ -113,28 +121,56 @@ class TableWriter:
         if not isinstance(records.type.content, ak.types.RecordType):
             records = ak.Array({"values": records})
         columns = dict(zip(records.fields, ak.unzip(records), strict=True))
-        # hadd looks for an RNTuple only in the top directory of each input, and refuses dots and spaces in its names.
-        if _RESERVED_CHARACTER.search(name + "".join(columns)) and all(
-            _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter.
-            for field, column in columns.items()
-        ):
+        # hadd looks for an RNTuple only in the top directory of each input, and ROOT refuses some names in one.
+        has_reserved_name = bool(_RESERVED_CHARACTER.search(name + "".join(columns)))
+        if has_reserved_name and _fits_tree(columns):
             tree = self._file.mktree(name, {field: column.type.content for field, column in columns.items()})
             if len(records):
                 tree.extend(columns)
-        elif "/" in name:
-            self._write_nested_rntuple(name, records)
+            types = [f"{field}={ak.without_parameters(column).type.content}" for field, column in columns.items()]
         else:
-            write_rntuple(self._file, name, [records])
+            self._write_encoded_rntuple(name, _encode_field_names(records))
+            types = list(columns)  # hadd compares the types of an RNTuple's fields, but ignores additional fields.
+        is_merged_as_copy = name.startswith(f"{_COPY_DIRECTORY}/") or f"{_COPY_DIRECTORY}/{name}" in self._output_names
+        if (has_reserved_name or records.fields != ["values"]) and not is_merged_as_copy:
+            self._write_type_guards(name, ",".join(sorted(types)), len(records))
 
-    def _write_nested_rntuple(self, name: str, records: ak.Array) -> None:
+    def _write_type_guards(self, name: str, type_text: str, row_count: int) -> None:
+        """hadd skips a TTree whose type differs from the first's, but fails for an RNTuple that lacks a first's field.
+
+        The type of `np.array([])` is only a default, and harmless after the first input, so it has a separate guard.
+        """
+        is_default_type = type_text == "values=float64"
+        if row_count or not is_default_type:
+            self._write_guard(f"type/{name}", f"{name} needs in every input the fields {type_text}")
+        if is_default_type and not row_count:
+            self._write_guard(f"dtype/{name}", "present", f"{name} is empty in the first input and needs a dtype")
+        elif not is_default_type and _RESERVED_CHARACTER.search(name):
+            self._write_guard(f"dtype/{name}", "present")
+
+    def _write_guard(self, name: str, *messages: str) -> None:
+        """Write an RNTuple with one row. hadd's error quotes its field names, which are `messages`."""
+        fields = {_encode_name(message.replace(" ", "_")): [True] for message in messages}
+        write_rntuple(self._file, _encode_name(f"{METADATA_DIRECTORY}/{name}"), [ak.Array(fields)])
+
+    def _write_encoded_rntuple(self, name: str, records: ak.Array) -> None:
         """In place of a nested RNTuple, hadd merges the top directory's object of that name, which must have rows."""
-        self.copy_names.append(copy_name := _encode_name(f"{_COPY_DIRECTORY}/{name}"))
-        write_rntuple(self._file, copy_name, [_encode_field_names(records)])
-        if (base_name := name.rpartition("/")[2]) in self._top_names:
-            self._file[name] = json.dumps({"table": copy_name})
-            return
-        write_rntuple(self._file, name, [records])
-        if base_name not in self._placeholder_names:
-            self._placeholder_names.add(base_name)
+        directory, separator, base_name = name.rpartition("/")
+        base_name = _encode_name(base_name)
+        table_name = directory + separator + base_name
+        if directory:
+            self.copy_names.append(copy_name := _encode_name(f"{_COPY_DIRECTORY}/{name}"))
+            write_rntuple(self._file, copy_name, [records])
+            if base_name in self._top_names:
+                self._file[name] = json.dumps({"table": copy_name})
+                return
+            self._write_placeholder(base_name)
+        write_rntuple(self._file, table_name, [records])
+        if table_name != name:
+            self._file[name] = json.dumps({"table": table_name})
+
+    def _write_placeholder(self, name: str) -> None:
+        if name not in self._placeholder_names:
+            self._placeholder_names.add(name)
             note = f"after hadd, read the copies whose names begin with {_encode_name(_COPY_DIRECTORY)}"
-            write_rntuple(self._file, base_name, [ak.Array({"note": [note]})])
+            write_rntuple(self._file, name, [ak.Array({"note": [note]})])
