@@ -32,8 +32,6 @@ class FriendVersion:
 
     def find_parts(self, friend_name: str, file: FileRecord, entry_count: int) -> list[FriendPart] | None:
         """Return the parts for the first `entry_count` entries of `file`, or None if some are missing."""
-        if not file.entry_count and self.first_file:  # It reads no row of the part, only its branches.
-            return [FriendPart(friend_name, self.first_file, 0)]
         for content_key in file.list_content_keys():
             parts, stop, file_by_start = [], 0, self._files.get(content_key, {})
             while stop < entry_count and stop in file_by_start and file_by_start[stop].entry_count:
@@ -53,7 +51,11 @@ class ComputedFriend(NamedTuple):
     def attach_parts(self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]) -> list[FileRecord]:
         """Return the `files` of `dataset`, each with the parts for the entries before its item of `stop_by_name`."""
         versions = self._select_versions(dataset, files, stop_by_name)
-        return [self._attach_to_file(file, stop_by_name.get(file.name, 0), versions) for file in files]
+        # The call on no events, for a data set of which no entry is read, gets the first file. See `empty_inputs`.
+        return [
+            self._attach_to_file(file, stop_by_name.get(file.name, 0), versions, not (index or stop_by_name))
+            for index, file in enumerate(files)
+        ]
 
     def _select_versions(
         self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]
@@ -96,10 +98,14 @@ class ComputedFriend(NamedTuple):
             )
         return self.versions  # The caller reports the file that none of them covers.
 
-    def _attach_to_file(self, file: FileRecord, entry_count: int, versions: list[FriendVersion]) -> FileRecord:
+    def _attach_to_file(
+        self, file: FileRecord, entry_count: int, versions: list[FriendVersion], is_called_without_events: bool
+    ) -> FileRecord:
         if any(part.name == self.name for part in file.friends):
             raise InvalidRequestError(f"{file.name} was registered with another friend called {self.name!r}")
         for version in versions:
+            if (is_called_without_events or not file.entry_count) and version.first_file:  # Only its branches are read.
+                return replace(file, friends=(*file.friends, FriendPart(self.name, version.first_file, 0)))
             if (parts := version.find_parts(self.name, file, entry_count)) is not None:
                 return replace(file, friends=(*file.friends, *parts))
         raise InvalidRequestError(

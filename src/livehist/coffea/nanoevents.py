@@ -22,28 +22,30 @@ from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 from coffea.nanoevents.factory import _key_formatter
 from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
-from coffea.nanoevents.util import tuple_to_key
+from coffea.nanoevents.util import quote, tuple_to_key
 
 from livehist.errors import InvalidRequestError
 from livehist.events.columns import ChunkColumns
 from livehist.events.forms import describe_computed_field
 from livehist.events.lazy_record import FieldsLoadedOnIteration, LazyRecord
 from livehist.events.run_sums import COLUMNS_ATTRIBUTE
+from livehist.executor.row_tables import find_counters
 from livehist.fast_awkward import records
 from livehist.fast_awkward.layouts import create_indexed
 
 _ANONYMOUS_PREFIX = "_collection"  # ROOT's RNTuple importer adds these; other fields are projections of them.
 _MAX_CACHED_SCHEMA_COUNT = 16
 _OFFSETS_KEY = re.compile(r"([^,]+),!load(?:,!counts2offsets)?(?:,!skip)?")
-_CONTENT_KEY = re.compile(r"([^,]+),!load,!content")
+_CONTENT_KEY = re.compile(r"([^,]+),!load,!content(?:,!index)?")
 _OPTION_CLASSES = ("BitMaskedArray", "ByteMaskedArray", "IndexedOptionArray", "UnmaskedArray")
+_OPTION_PLACEHOLDER = "ListOffsetOption"
 _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field at a time.
 
 
 class _AppliedSchema(NamedTuple):
     schema: Any
     form_by_field: dict[str, ak.forms.Form]
-    size_source_by_branch: dict[str, str]  # See `_iter_size_sources`.
+    size_source_by_branch: dict[str, str]  # See `_map_size_sources`.
 
 
 def _remove_option_types(form: dict[str, Any]) -> dict[str, Any]:
@@ -68,6 +70,22 @@ def _fill_nulls(name: str, layout: ak.contents.Content) -> ak.contents.Content:
     return layout.copy(content=_fill_nulls(name, layout.content)) if layout.is_list else layout
 
 
+def _build_lazy_form(form: dict[str, Any], path: str) -> dict[str, Any]:
+    """Return coffea's form for the branch `path`. `_lazify_form` refuses most option types, so it gets lists."""
+
+    def replace_option(node: dict[str, Any]) -> dict[str, Any]:
+        is_option = node.get("class") in _OPTION_CLASSES
+        return {"class": _OPTION_PLACEHOLDER, "content": node["content"]} if is_option else node
+
+    def restore_option(node: dict[str, Any]) -> dict[str, Any]:
+        if node.get("class") != _OPTION_PLACEHOLDER:
+            return node
+        return node | {"class": "IndexedOptionArray", "index": "i64", "form_key": node["form_key"] + quote(",!index")}
+
+    form = _lazify_form(json.loads(json.dumps(form), object_hook=replace_option), f"{path},!load", docstr="")
+    return dict(json.loads(json.dumps(form), object_hook=restore_option))
+
+
 def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
     """Describe the branches as coffea's uproot mapping does, leaving out those that NanoEvents cannot represent."""
     forms = {}
@@ -76,7 +94,7 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
             with suppress(CannotBeNanoEvents):
                 form = json.loads(branch.form)
                 form = _remove_option_types(form) if columns.is_parquet_branch(branch.name) else form
-                forms[branch.path] = _lazify_form(form, f"{branch.path},!load", docstr="")
+                forms[branch.path] = _build_lazy_form(form, branch.path)
     return {
         "class": "RecordArray",
         "contents": list(forms.values()),
@@ -102,17 +120,43 @@ def _mark_computed_fields(schema: NanoAODSchema, columns: ChunkColumns) -> None:
                 record["contents"][index] = _set_description(record["contents"][index], text)
 
 
+def _may_differ_in_size(columns: ChunkColumns, name: str, source: str) -> bool:
+    """Within one file, that is so if `source` is named like the counter of `name`, but is not declared as such."""
+    if name not in columns.file_schema or source not in columns.file_schema:
+        return columns.schema is not columns.file_schema
+    return source == f"n{name.partition('_')[0]}" and find_counters(columns.file_schema, [name]).get(name) != source
+
+
 def _iter_size_sources(form: Mapping[str, Any], columns: ChunkColumns, source: str = "") -> Iterator[tuple[str, str]]:
-    """Yield each branch that `form` divides by the list sizes of another, with that one, if either is a friend's."""
+    """Yield each branch that `form` divides by the list sizes of another, with that one, if they may differ."""
     key = urllib.parse.unquote(form.get("form_key") or "")
     name = match[1] if (match := _CONTENT_KEY.fullmatch(key)) else source
-    if source and name != source and not (name in columns.file_schema and source in columns.file_schema):
+    if source and name != source and _may_differ_in_size(columns, name, source):
         yield name, source
     if "content" in form:
         match = _OFFSETS_KEY.fullmatch(key)
         yield from _iter_size_sources(form["content"], columns, match[1] if match else "")
     for content in form.get("contents", ()):
         yield from _iter_size_sources(content, columns, source)
+
+
+def _map_size_sources(form: Mapping[str, Any], columns: ChunkColumns) -> dict[str, str]:
+    """Also compare a counter that no branch declares with a list of its file, since `ak.num` reads only the counter."""
+    schema, source_by_branch = columns.file_schema, dict(_iter_size_sources(form, columns))
+    counters = set(find_counters(schema, schema.names).values()) if source_by_branch else set()
+    return source_by_branch | {
+        source: name
+        for name, source in reversed(source_by_branch.items())
+        if name in schema and source in schema and source not in counters
+    }
+
+
+def _get_list_sizes(column: ak.Array) -> ak.Array:
+    return column if column.ndim == 1 else ak.num(column)
+
+
+def _convert_option_type(layout: ak.contents.Content, continuation: Callable[[], Any], **_: Any) -> Any:
+    return continuation().to_IndexedOptionArray64() if layout.is_option else None
 
 
 class _MetadataProbe(UserDict[str, Any]):
@@ -141,8 +185,8 @@ def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMap
     if isinstance(schema, NanoAODSchema):
         _mark_computed_fields(schema, columns)
     forms = map(ak.forms.from_dict, schema.form["contents"])
-    size_sources = _iter_size_sources(schema.form, columns) if columns.schema is not columns.file_schema else ()
-    return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)), dict(size_sources))
+    size_sources = _map_size_sources(schema.form, columns)
+    return _AppliedSchema(schema, dict(zip(schema.form["fields"], forms, strict=True)), size_sources)
 
 
 @cachetools.cached(
@@ -177,18 +221,20 @@ class _ColumnMapping(BaseSourceMapping):
 
     def extract_column(self, columnhandle: str, start: int, stop: int, allow_missing: bool, **_: Any) -> ak.Array:
         column = self._read_column(columnhandle)
-        if source := self._size_source_by_branch.get(columnhandle):
-            sizes = self._read_column(source)
-            if ak.any(ak.num(column) != (sizes if sizes.ndim == 1 else ak.num(sizes))):
-                raise InvalidRequestError(
-                    f"the schema puts {columnhandle!r} in one collection with {source!r}, but their list sizes differ "
-                    f"in {self._columns.file.name} and its friends; give the friend's field another prefix"
-                )
+        source = self._size_source_by_branch.get(columnhandle)
+        if source and ak.any(_get_list_sizes(column) != _get_list_sizes(self._read_column(source))):
+            raise InvalidRequestError(
+                f"the schema puts {columnhandle!r} in one collection with {source!r}, but their list sizes differ "
+                f"in {self._columns.file.name} or its friends; write the field that was added under another name"
+            )
         return column
 
     def _read_column(self, name: str) -> ak.Array:
         column = self._columns.read_column(name)
-        return ak.Array(_fill_nulls(name, column.layout)) if self._columns.is_parquet_branch(name) else column
+        if self._columns.is_parquet_branch(name):
+            return ak.Array(_fill_nulls(name, column.layout))
+        has_option_type = any(map(self._columns.get_branch(name).form.__contains__, _OPTION_CLASSES))
+        return ak.transform(_convert_option_type, column) if has_option_type else column
 
     def __len__(self) -> int:
         return self._columns.stop - self._columns.start

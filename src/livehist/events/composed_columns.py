@@ -119,7 +119,7 @@ class ComposedColumns(ChunkColumns):
         self._unchecked_friends: set[str] = set()
         for position, part in enumerate(file.friends):
             first, end = entries.searchsorted([part.start, part.stop])
-            if first < end or not file.entry_count:
+            if first < end or not (file.entry_count and part.file.entry_count):
                 part_index = cache.load_index(source := open_friend(position), part.file)
                 if part.file.alignment is None:
                     self._unchecked_friends.add(part.name)

@@ -49,7 +49,7 @@ def _has_unknown_type(layout: Content) -> bool:
     return bool(layout.is_unknown) or (not layout.is_leaf and _has_unknown_type(layout.content))
 
 
-def _find_counters(schema: Schema, names: Sequence[str]) -> dict[str, str]:
+def find_counters(schema: Schema, names: Sequence[str]) -> dict[str, str]:
     """Return the counter that each of `names` has in its file. In an RNTuple, that is the collection's size field."""
     size_fields = {branch.offsets: branch.name for branch in schema.branches if branch.layout is Layout.PAGE_COUNTS}
     counters = {name: schema[name].counter or size_fields.get(schema[name].offsets) for name in names if name in schema}
@@ -139,7 +139,7 @@ def _read_fields(records: ak.Array, schema: Schema) -> tuple[dict[str, Content],
     if not isinstance(layout := records.layout, LazyRecord):
         return {name: layout[name] for name in records.fields}, {}
     fields = layout.lazy_fields
-    counters = _find_counters(schema, fields.names).items()
+    counters = find_counters(schema, fields.names).items()
     layouts = {
         name: fields.get_field(name) if layout.length else form.length_zero_array()
         for name, form in fields.forms.items()
@@ -181,4 +181,4 @@ def read_table(columns: ChunkColumns) -> Table:
     arrays = {name: columns.read_column(name) for name in columns.branch_names}
     for name in arrays.keys() & columns.index.untyped_names:
         arrays[name] = ak.transform(_restore_unknown_type, arrays[name])
-    return Table(arrays, _find_counters(columns.schema, columns.branch_names), columns.index.omitted_columns)
+    return Table(arrays, find_counters(columns.schema, columns.branch_names), columns.index.omitted_columns)
