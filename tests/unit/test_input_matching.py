@@ -39,6 +39,27 @@ def test_only_a_whole_dataset_or_an_empty_selection_may_be_absent():
         select_entries({"glob": [A, CHANGED_B]}, selections)
 
 
+@pytest.mark.parametrize("moved_file", [B, CHANGED_B, replace(B, name="renamed")])
+def test_file_that_has_moved_between_the_datasets_of_an_entry_list_is_refused(moved_file):
+    selections = [select_file("dy", A), select_file("tt", B)]
+    with pytest.raises(InvalidRequestError, match="b of data set 'tt', but the query has that file in 'dy'"):
+        select_entries({"dy": [A, moved_file]}, selections)
+    assert [file.name for file in select_entries({"dy": [A, B]}, [*selections, select_file("dy", B, [])])["dy"]] == [
+        "a"
+    ]
+
+
+@pytest.mark.parametrize("dataset", ["skim", "user_a/skim"])
+@pytest.mark.parametrize("sources", [("skim", "user_a/skim"), ("user_a/skim", "skim")])
+def test_friend_of_a_skim_is_the_newest_under_either_spelling(dataset, sources):
+    versions = [
+        FriendVersion("f", source, [replace(A, name=name, alignment=(A.content_key, 0))], name)
+        for source, name in zip(sources, ("new", "old"), strict=True)
+    ]
+    (file,) = ComputedFriend("f", versions, "user_a").attach_parts(dataset, [A], {"a": 10})
+    assert file.friends[0].file.name == "new"
+
+
 def build_version(query_id, *sources):
     files = [replace(file, name=query_id, alignment=(file.content_key, 0)) for file in sources]
     return FriendVersion("f", "".join(file.name for file in sources), files, query_id)

@@ -64,6 +64,18 @@ def _match_content(file: FileRecord, candidates: list[FileSelection]) -> list[Fi
     return [item for item in candidates if item.content_key in file.list_content_keys()] or candidates
 
 
+def _refuse_moved_files(dataset: str, unmatched_files: list[FileRecord], omitted_items: list[FileSelection]) -> None:
+    """Each data set of a list may have its own cut, so a file's entries do not apply within another of them."""
+    names, fingerprints = {file.name for file in unmatched_files}, {file.fingerprint for file in unmatched_files}
+    for item in omitted_items:
+        is_moved = item.file in names or get_fingerprint(item.content_key) in fingerprints
+        if is_moved and _join_entries(item.file, [item]):
+            raise InvalidRequestError(
+                f"entries names {item.file} of data set {item.dataset!r}, but the query has that file in {dataset!r}, "
+                "for which entries has another selection; give the combined data set a new name"
+            )
+
+
 def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSelection]) -> FilesByDataset:
     """Keep the files that have selected entries. In a data set that `selections` do not name, match them by content."""
     by_name = defaultdict[tuple[str, str], list[FileSelection]](list)
@@ -72,6 +84,7 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
         by_name[item.dataset, item.file].append(item)
         by_fingerprint[get_fingerprint(item.content_key)].append(item)
     named_datasets = {item.dataset for item in selections}
+    omitted_items = [item for item in selections if item.dataset not in files_by_dataset]
     result, matched_keys, has_unmatched_file = {}, set[tuple[str, str]](), False
     for dataset, files in files_by_dataset.items():
         is_named = dataset in named_datasets
@@ -81,6 +94,9 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             else _match_content(file, by_fingerprint[file.fingerprint])
             for file in files
         ]
+        if is_named and not all(matches):
+            unmatched_files = [file for file, items in zip(files, matches, strict=True) if not items]
+            _refuse_moved_files(dataset, unmatched_files, omitted_items)
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
         examples = list(list_type_examples(files, result[dataset])) or ([] if result[dataset] else files[:1])
         result[dataset] += [replace(file, entries=NO_ENTRIES) for file in examples]  # See also `empty_inputs`.

@@ -83,11 +83,17 @@ class DatasetSample(NamedTuple):
 
 
 class OutputScaler:
-    def __init__(self, samples: Mapping[str, DatasetSample], mixed_paths: Collection[Path] = ()) -> None:
+    def __init__(
+        self,
+        samples: Mapping[str, DatasetSample],
+        mixed_paths: Collection[Path] = (),
+        unmeasured_paths: Collection[Path] = (),
+    ) -> None:
         """At `mixed_paths`, a data set has filled a key or category with the name of another.
 
-        The empty path stands for all outputs.
+        The empty path stands for all outputs. The histograms at `unmeasured_paths` were stored without their moments.
         """
+        self._unmeasured_paths = unmeasured_paths
         self.unscaled_paths: list[Path] = []
         factors = [sample.factor for sample in samples.values()]
         mixed_paths = mixed_paths if max(factors) > (1 + FACTOR_TOLERANCE) * min(factors) else ()
@@ -99,7 +105,8 @@ class OutputScaler:
         def scale_item(key: Any, item: Any) -> Any:
             return self.scale_output(item, moments.get(key) if isinstance(moments, dict) else None, (*path, key))
 
-        if path in self._mixed_paths or has_own_addition(type(value)):  # That addition need not be a sum.
+        # A class's own addition need not be a sum.
+        if path in self._mixed_paths or path in self._unmeasured_paths or has_own_addition(type(value)):
             self.unscaled_paths.append(path)
             return value
         if isinstance(value, dict):

@@ -16,6 +16,7 @@ from livehist.model.queries import QueryInfo
 # The items of a partial's moments; see `outputs.chunk_moments`.
 MOMENT_SUMS_KEY = "sums"
 MIXED_PATHS_KEY = "mixed_paths"
+UNMEASURED_PATHS_KEY = "unmeasured_paths"
 
 
 class EventRange(NamedTuple):
@@ -133,7 +134,7 @@ class View:
             for name, chunks in self._plan.chunks_by_dataset.items()
         }
         moments = self._build_moments()
-        scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()))
+        scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()), moments.get(UNMEASURED_PATHS_KEY, ()))
         return scaler.scale_output(self.outputs, moments.get(MOMENT_SUMS_KEY)), scaler.unscaled_paths
 
     @cached_property

@@ -16,7 +16,7 @@ from hist.chunked import ChunkedHist
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import OutputSelection
 from livehist.model.scaling import UnsummedBins
-from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY, UNMEASURED_PATHS_KEY
 from livehist.outputs.conversion.values import convert_value, index_histogram_list
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.mixed_outputs import iter_mixed_paths
@@ -85,7 +85,7 @@ def select_moments(moments: Outputs, outputs: Outputs, selections: Sequence[Outp
         if item.axes is not None and whole_paths.isdisjoint(item.path[:length] for length in range(len(item.path)))
     }
     sums = [OutputSelection((MOMENT_SUMS_KEY, *selection.path)) for selection in selections]
-    selected = moments.select([OutputSelection((MIXED_PATHS_KEY,)), *sums])
+    selected = moments.select([OutputSelection((MIXED_PATHS_KEY,)), OutputSelection((UNMEASURED_PATHS_KEY,)), *sums])
     entries = {path[1:]: entry for path, entry in _iter_histogram_entries(selected.root) if path[1:] in axes_by_path}
     leaves = iter_leaves(outputs.select(list(map(OutputSelection, entries))).root or NoneNode())
     output_by_path = {tuple(map(to_path_key, path)): node for path, node in leaves}

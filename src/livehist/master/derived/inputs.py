@@ -91,7 +91,7 @@ class InputResolver:
             versions.append(
                 await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files, info.origin.query_id)
             )
-        return ComputedFriend(name, versions)
+        return ComputedFriend(name, versions, infos[0].owner)
 
     async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:
         """Return the origin of each file of `versions`, by its name."""

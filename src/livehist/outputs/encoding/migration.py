@@ -6,13 +6,20 @@ with each plain attribute in a list of one item. Its other nodes only lack field
 
 from msgspec.structs import replace
 
-from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY, UNMEASURED_PATHS_KEY
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.nodes.base import ORDERS_PER_RANK, NoneNode, SequenceNode
-from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry
+from livehist.outputs.nodes.histogram import HistogramNode
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, merge_nodes
+from livehist.outputs.nodes.selection import iter_leaves
 from livehist.outputs.nodes.sets import SetNode
 
 _STATES_KEY = encode_plain("livehist.accumulator_states")
+
+
+def _build_dict_node(nodes: dict[str, AnyNode]) -> DictNode:
+    entries = [Entry(encode_plain(key), order, node) for order, (key, node) in enumerate(nodes.items())]
+    return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
 
 
 def migrate_moments(sums: AnyNode | None) -> AnyNode:
@@ -20,8 +27,17 @@ def migrate_moments(sums: AnyNode | None) -> AnyNode:
     nodes: dict[str, AnyNode] = {MIXED_PATHS_KEY: SetNode.from_values("set", [()])}
     if sums is not None:
         nodes[MOMENT_SUMS_KEY] = sums
-    entries = [Entry(encode_plain(key), order, node) for order, (key, node) in enumerate(nodes.items())]
-    return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
+    return _build_dict_node(nodes)
+
+
+def mark_unmeasured_histograms(root: AnyNode, moments: AnyNode | None) -> AnyNode | None:
+    """Before version 4, a `ChunkedHist` had no moments and no mixed path. Return `moments` with the path of each."""
+    histograms = ((path, node) for path, node in iter_leaves(root) if isinstance(node, HistogramNode))
+    if not (paths := [path for path, node in histograms if node.container == "ChunkedHist"]):
+        return moments
+    return merge_nodes(
+        moments or NoneNode(), _build_dict_node({UNMEASURED_PATHS_KEY: SetNode.from_values("set", paths)})
+    )
 
 
 def _migrate_instance(entry: Entry) -> Entry:

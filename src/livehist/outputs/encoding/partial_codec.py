@@ -26,7 +26,7 @@ from livehist.outputs.arrays.segmented import (
     release_sparse_payloads,
 )
 from livehist.outputs.encoding.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
-from livehist.outputs.encoding.migration import migrate_moments, migrate_version_1
+from livehist.outputs.encoding.migration import mark_unmeasured_histograms, migrate_moments, migrate_version_1
 from livehist.outputs.encoding.plain import decode_integer, encode_integer
 from livehist.outputs.encoding.sections import SectionReader, compute_padded_size, pad_sections
 from livehist.outputs.kernels.calls import join_buffers
@@ -36,7 +36,7 @@ from livehist.outputs.nodes.mapping import AnyNode, bundle_histograms
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sIQQ")  # Magic, version, header size, body size.
 _CHECKSUM_BYTES = 8
@@ -252,7 +252,7 @@ def _decode_partial(data: memoryview) -> PartialFields:
     check_format(magic == _MAGIC, "magic number")
     parts = SectionReader(data[_PREFIX.size :])
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version not in (1, 2):
+    if version not in (1, 2, 3):
         check_format_version("the partial", version, FORMAT_VERSION)
     if version != 1:
         checksum = _encode_checksum([data[: len(data) - len(parts.remaining)]])
@@ -277,4 +277,6 @@ def _decode_partial(data: memoryview) -> PartialFields:
         header.moments_root = migrate_moments(header.moments_root)
     if header.moments_root is not None:
         header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
+    if version != FORMAT_VERSION and header.root is not None:
+        header.moments_root = mark_unmeasured_histograms(header.root, header.moments_root)
     return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)
