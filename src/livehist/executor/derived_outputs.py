@@ -1,14 +1,18 @@
 """Sends the files of one chunk to the daemon, and replaces the outputs that stand for them by plain data."""
 
 import array
+import contextlib
 import copy
 import functools
+import gc
+import io
 import os
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from pathlib import Path
 from typing import Any
 
 import awkward as ak
+import psutil
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -19,6 +23,7 @@ from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.file_index import FileIndex
 from livehist.events.reader import EventReader
+from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
 from livehist.executor.row_files import build_stored_name, encode_table
 from livehist.executor.row_tables import Table, build_table, read_table
@@ -63,6 +68,33 @@ def _check_stored_names(rows: Rows, table: Table, columns: ChunkColumns) -> None
         )
 
 
+def _list_writable_files(directory: Path) -> dict[int, str]:
+    """Return the path of each file under `directory` that this process has open for writing, by descriptor."""
+    files, root = psutil.Process().open_files(), directory.resolve()
+    return {file.fd: file.path for file in files if file.mode != "r" and Path(file.path).is_relative_to(root)}
+
+
+def _flush_streams(descriptors: Container[int]) -> None:
+    for stream in gc.get_objects():
+        if type(stream) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom):
+            with contextlib.suppress(io.UnsupportedOperation, ValueError):  # It has no descriptor, or is closed.
+                if stream.fileno() in descriptors:
+                    stream.flush()
+
+
+def _close_abandoned_files(directory: Path) -> None:
+    """Refuse a file that stays open, since its writer may still have a buffer or a footer to write."""
+    if not (paths := _list_writable_files(directory)):
+        return
+    _flush_streams(paths)  # The collector may close a descriptor before it flushes the buffers above it.
+    gc.collect()
+    for path in _list_writable_files(directory).values():
+        raise AnalysisRefusedError(
+            f"it left {os.path.relpath(path, directory.resolve().parent)} open for writing, so the file could be "
+            "incomplete. Each call must close the files in its output_directory, for example with a `with` block."
+        )
+
+
 class DerivedOutputs:
     """`position` is that of `chunk` in its run."""
 
@@ -96,6 +128,7 @@ class DerivedOutputs:
 
     def store_directory(self, directory: Path, name: str) -> None:
         """Move the files under `directory` to the daemon, for the data set `name`."""
+        _close_abandoned_files(directory)
         target = Target("files", name, self._chunk.dataset)
         self._channel.call_daemon(DeclareTarget(self._position, target))
         for path in sorted(filter(Path.is_file, directory.rglob("*"))):

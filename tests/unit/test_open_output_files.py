@@ -1,0 +1,43 @@
+"""Files that an analysis leaves open in its `output_directory`."""
+
+import gzip
+
+import numpy as np
+import pytest
+import uproot
+
+import livehist
+from tests.cluster.test_derived_data import write_tree
+
+
+def run_analysis(analysis, tmp_path):
+    write_tree(tmp_path / "0.root", {"id": np.arange(10)})
+    livehist.run_local(analysis, tmp_path / "0.root", output_directory="out", derived_directory=tmp_path, chunk_size=5)
+    return sorted((tmp_path / "out").glob("part*"))
+
+
+def test_file_in_a_reference_cycle_is_complete(tmp_path):
+    def write_lines(events):
+        cycle = [open("out/part.txt", "w")]  # noqa: SIM115
+        cycle.append(cycle)
+        print(*events.id.tolist(), file=cycle[0])
+
+    assert [path.read_text() for path in run_analysis(write_lines, tmp_path)] == ["0 1 2 3 4\n", "5 6 7 8 9\n"]
+
+
+def test_root_file_that_is_left_to_the_collector_is_accepted(tmp_path):
+    def write_rows(events):
+        file = uproot.recreate("out/part.root")
+        file.mktree("Events", {"id": "i8"}).extend({"id": events.id})
+
+    assert [uproot.open(path)["Events"].num_entries for path in run_analysis(write_rows, tmp_path)] == [5, 5]
+
+
+def test_file_that_stays_open_is_refused(tmp_path):
+    class Writer:
+        def __call__(self, events):
+            self.file = gzip.open("out/part.gz", "wt")  # noqa: SIM115
+            print(*events.id.tolist(), file=self.file)
+
+    with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.gz open for writing"):
+        run_analysis(Writer(), tmp_path)
