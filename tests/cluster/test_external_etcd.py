@@ -110,15 +110,59 @@ def test_master_that_has_lost_its_disk_waits_for_both_peers(tmp_path, tls, monke
 
 
 def test_master_that_returns_to_an_earlier_disk_needs_both_peers(tmp_path, tls):
-    async def count_probes(address, disk_name):
-        probe_master = AsyncMock()
-        async with open_store(tls, "first", tmp_path / disk_name, addresses, address, probe_master):
-            return probe_master.await_count
-
     addresses = ["a:1", "b:1", "c:1"]
     starts = [*zip(addresses, "abc", strict=True), *(("a:1", name) for name in ("below", "below", "a", "below"))]
     with run_etcd(tmp_path, tls):
-        assert [uvloop.run(count_probes(*start)) for start in starts] == [0, 0, 0, 2, 0, 0, 2]
+        counts = [uvloop.run(count_probes(tls, addresses, address, tmp_path / name)) for address, name in starts]
+    assert counts == [0, 0, 0, 2, 0, 0, 2]
+
+
+async def count_probes(tls, addresses, address, disk_path):
+    probe_master = AsyncMock()
+    async with open_store(tls, "first", disk_path, addresses, address, probe_master) as (store, _):
+        await store.transact({}, {"election/leader": b""})
+        return probe_master.await_count
+
+
+def test_moved_master_needs_both_peers_unless_it_has_its_disk(tmp_path, tls):
+    async def start_masters(addresses, disk_names):
+        starts = zip(addresses, disk_names, strict=True)
+        return [await count_probes(tls, addresses, address, tmp_path / name) for address, name in starts]
+
+    with run_etcd(tmp_path, tls):
+        assert uvloop.run(start_masters(["a:1", "b:1", "c:1"], "abc")) == [0, 0, 0]
+        assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], ["a", "empty", "c"])) == [0, 2, 0]
+        assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], "abc")) == [0, 0, 0]
+
+
+def test_master_without_its_disk_needs_both_peers_at_the_upgrade(tmp_path, tls):
+    async def upgrade_masters():
+        async with open_store(tls, "first", tmp_path / "a", addresses) as (_, etcd):
+            await etcd.transact({}, {"first/election/leader": b"", "first/cluster/v1/disks/a:1": None})
+        (tmp_path / "a-disk").unlink()
+        with pytest.raises(InterruptedError):
+            await open_store(tls, "first", tmp_path / "b", addresses, "b:1", interrupt_probe).__aenter__()
+        return [await count_probes(tls, addresses, f"{name}:1", tmp_path / name) for name in "abc"]
+
+    addresses, interrupt_probe = ["a:1", "b:1", "c:1"], AsyncMock(side_effect=InterruptedError)
+    with run_etcd(tmp_path, tls):
+        assert uvloop.run(upgrade_masters()) == [0, 2, 2]
+
+
+def test_sole_master_commits_nothing_once_a_copy_of_its_disk_has_started_elsewhere(tmp_path, tls):
+    async def move_master():
+        (tmp_path / "old").mkdir()
+        async with open_store(tls, "first", tmp_path / "old/id", ["old:1"]) as (old_store, _):
+            assert await old_store.transact({}, {"election/leader": b"old"})
+            shutil.copytree(tmp_path / "old", tmp_path / "new")
+            for _ in range(2):
+                async with open_store(tls, "first", tmp_path / "new/id", ["new:1"]) as (new_store, _):
+                    assert await new_store.transact({}, {"election/leader": b"new"})
+            assert not await old_store.transact({}, {"election/leader": b"old"})
+        await check_refusal("not the disk that this sole master", tls, "first", tmp_path / "old/id", ["old:1"])
+
+    with run_etcd(tmp_path, tls):
+        uvloop.run(move_master())
 
 
 @pytest.mark.parametrize("option", LIMIT_OPTIONS)

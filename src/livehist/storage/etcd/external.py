@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 import secrets
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
@@ -26,7 +26,8 @@ class ExternalEtcdStore:
     """Implements `MetadataStore`, once `open` has returned.
 
     With empty or foreign metadata, a leader would delete every blob as unreferenced. So the metadata has a random ID,
-    each master keeps a copy at `id_path`, and every transaction requires it.
+    each master keeps a copy at `id_path`, and every transaction requires it. It also requires the record of the
+    master's disk, which a start of that disk at another address deletes.
     """
 
     def __init__(self, store: EtcdStore, key_prefix: str, id_path: Path) -> None:
@@ -35,6 +36,7 @@ class ExternalEtcdStore:
         self._id_path = id_path
         self._disk_id_path = id_path.with_name(id_path.name + "-disk")
         self._id = id_path.read_bytes() if id_path.exists() else None
+        self._disk_entry: dict[str, bytes] = {}
 
     async def open(
         self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
@@ -61,7 +63,8 @@ class ExternalEtcdStore:
         return {key.removeprefix(self._prefix): value for key, value in entries.items()}
 
     async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
-        return await self._store.transact(self._add_prefix({**conditions, _ID_KEY: self._id}), self._add_prefix(writes))
+        conditions = {**conditions, **self._disk_entry, _ID_KEY: self._id}
+        return await self._store.transact(self._add_prefix(conditions), self._add_prefix(writes))
 
     async def close(self) -> None:
         await self._store.close()
@@ -102,28 +105,64 @@ class ExternalEtcdStore:
                 f"{self._id_path} is missing, but key_prefix {self._prefix!r} has the records of this sole master; "
                 f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
             )
-        disk_id = self._disk_id_path.read_bytes() if self._disk_id_path.exists() else None
-        known_disk_ids = (await self.get(_DISK_PREFIX + address) or b"").split()
-        if self._id is None or disk_id not in (None, *known_disk_ids):
-            await self._check_peers(master_addresses, address, probe_master)
-        if disk_id is None:
-            write_file(self._disk_id_path, [disk_id := secrets.token_hex(16).encode()])
+        disk_entry = await self._identify_disk(master_addresses, address, probe_master)
         write_file(self._id_path, [stored_id])
         self._id = stored_id
-        await self.transact({}, masters_entry | {_DISK_PREFIX + address: b" ".join([*known_disk_ids[:1], disk_id])})
+        await self.transact({}, masters_entry | disk_entry)
+        self._disk_entry = disk_entry
+
+    async def _identify_disk(
+        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
+    ) -> dict[str, bytes]:
+        """Return the new record of this master's disks, once it may use the present one."""
+        ids_by_address = await self._read_disk_ids(master_addresses)
+        disk_id = self._disk_id_path.read_bytes() if self._disk_id_path.exists() else None
+        known_ids, new_id = ids_by_address.get(address, []), secrets.token_hex(16).encode()
+        old_addresses = [item for item in ids_by_address.keys() - master_addresses if disk_id in ids_by_address[item]]
+        if self._id is not None and disk_id is not None and old_addresses:
+            # A moved disk gets a new ID, so that its original cannot serve. Until the file has it, both are valid.
+            deletions = dict.fromkeys(_DISK_PREFIX + item for item in old_addresses)
+            await self.transact({}, deletions | {_DISK_PREFIX + address: b" ".join([disk_id, new_id])})
+            disk_id, known_ids = None, []
+        elif self._id is None or disk_id not in (None, *known_ids):
+            if len(master_addresses) == 1 and self._id is not None and any(ids_by_address.values()):
+                raise InvalidRequestError(
+                    f"{self._id_path.parent} is not the disk that this sole master has last used, perhaps at another "
+                    f"address. Use that disk, or delete {self._disk_id_path.name} to give up its later results"
+                )
+            await self._check_peers(master_addresses, address, ids_by_address.keys(), probe_master)
+        if disk_id is None:
+            write_file(self._disk_id_path, [disk_id := new_id])
+        return {_DISK_PREFIX + address: b" ".join([*known_ids[:1], disk_id])}
+
+    async def _read_disk_ids(self, master_addresses: Sequence[str]) -> dict[str, list[bytes]]:
+        """Return them by address. The masters of an earlier release have had disks without IDs."""
+        has_served = bool(await self.get_prefix(_ELECTION_PREFIX))  # A master records its disk before it serves.
+        if not (entries := await self.get_prefix(_DISK_PREFIX)) and has_served:
+            entries = {_DISK_PREFIX + address: b"" for address in master_addresses}
+            await self.transact(dict.fromkeys(entries), entries)
+        return {key.removeprefix(_DISK_PREFIX): value.split() for key, value in entries.items()}
 
     async def _check_peers(
-        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
+        self,
+        master_addresses: Sequence[str],
+        address: str,
+        known_addresses: Set[str],
+        probe_master: Callable[[str], Awaitable[object]],
     ) -> None:
-        """A master with another disk needs its peers, since two mount points must not be a majority."""
-        known_addresses = {key.removeprefix(_DISK_PREFIX) for key in await self.get_prefix(_DISK_PREFIX)}
-        if address in known_addresses:
-            for peer_address in sorted(known_addresses.intersection(master_addresses) - {address}):
-                try:
-                    await probe_master(peer_address)
-                except UnavailableError as error:
-                    raise UnavailableError(
-                        f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
-                        f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
-                        f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
-                    ) from error
+        """A master with another disk needs its peers, since two mount points must not be a majority.
+
+        Once as many masters have had a disk as there are, a new address is that of a moved one.
+        """
+        if len(known_addresses) >= len(master_addresses):
+            known_addresses = set(master_addresses)
+        peer_addresses = [item for item in master_addresses if item in known_addresses and item != address]
+        for peer_address in peer_addresses if address in known_addresses else ():
+            try:
+                await probe_master(peer_address)
+            except UnavailableError as error:
+                raise UnavailableError(
+                    f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
+                    f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
+                    f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
+                ) from error
