@@ -3,6 +3,7 @@ import base64
 import contextlib
 import errno
 import functools
+import itertools
 import json
 import random
 import shutil
@@ -128,7 +129,7 @@ async def test_read_leaves_a_member_that_stalls_within_a_response_but_not_a_slow
 
         return await asyncio.start_server(send_response, HOST)
 
-    async with await start_member(b"stalled", [8]) as stalled, await start_member(b"slow", [0.15] * 12) as slow:
+    async with await start_member(b"stalled", [8] * 99) as stalled, await start_member(b"slow", [0.15] * 12) as slow:
         store = EtcdStore([f"{HOST}:{server.sockets[0].getsockname()[1]}" for server in (stalled, slow)], None)
         assert await store.get("a") == b"slow"
         await store.close()
@@ -544,7 +545,9 @@ async def test_member_keeps_its_data_while_its_disk_refuses_writes(tmp_path, mon
         await cluster.stop_members("a")
         corrupt_log(tmp_path / "a")  # etcd exits at every start, as it does when it cannot write.
         with monkeypatch.context() as patch:
-            patch.setattr(etcd_member, "write_file", fail_write)
+            # The probe before each start succeeds, and the one after each exit fails.
+            writers = itertools.cycle([etcd_member.write_file, fail_write])
+            patch.setattr(etcd_member, "write_file", lambda *arguments: next(writers)(*arguments))
             cluster.start_members("a")
             await wait_until(has_exited_repeatedly)
             assert not await has_rejoined()

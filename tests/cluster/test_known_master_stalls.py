@@ -20,14 +20,16 @@ def test_two_rebooted_masters_start_without_the_third():
     assert decide_admission(LATER_COPY, [COPY], peer_count=2) is Admission.START
 
 
-@pytest.mark.xfail(raises=UnavailableError, reason="journal/bug-master_fault_during_rejoin_stalls_cluster.md")
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal/bug-master_fault_during_rejoin_stalls_cluster.md"
+)
 @run_in_event_loop
 async def test_voter_and_learner_answer_without_the_other_voter(tmp_path, monkeypatch, require_program):
     require_program("etcd")
-    call_cluster, is_learner = etcd_admin._call_cluster, asyncio.Event()
+    call_cluster, is_learner, is_voter_stopped = etcd_admin._call_cluster, asyncio.Event(), False
 
     async def hold_promotion(gateway, operation, request):
-        if operation == "promote" and "a" in cluster.tasks:
+        if operation == "promote" and not is_voter_stopped:
             is_learner.set()
             raise UnavailableError("the promotion is delayed")
         return await call_cluster(gateway, operation, request)
@@ -40,5 +42,6 @@ async def test_voter_and_learner_answer_without_the_other_voter(tmp_path, monkey
         cluster.start_members("c")
         await asyncio.wait_for(is_learner.wait(), 90)
         await cluster.stop_members("a")
+        is_voter_stopped = True  # Only now has its etcd exited.
         await asyncio.sleep(MAX_LAG_SECONDS)
         assert cluster.saved_entries.items() <= (await cluster.create_store("bc").get_prefix("saved/")).items()

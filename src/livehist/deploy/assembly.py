@@ -59,7 +59,8 @@ async def assemble_node(config: NodeConfig, network: Network, resources: AsyncEx
 async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     directory = Path(config.state_directory)
     await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
-    metadata, services, run_renewals, can_vote, has_own_quorum = await open_metadata_store(config, network, resources)
+    opened_store = await open_metadata_store(config, network, resources)
+    metadata, services, run_renewals, can_vote, has_own_quorum, is_rejoining = opened_store
     blobs = DirectoryBlobStore(directory / "blobs", has_own_quorum)
     settings = LeaderSettings(
         name=config.name,
@@ -74,7 +75,7 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
         package_index=config.package_index,
     )
     watchdog = DiskWatchdog(directory)
-    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung)
+    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung, is_rejoining)
     if len(config.master_addresses) > 1:  # Only then can another master lead.
         services += blobs.scrub_blobs, watchdog.run
     return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])

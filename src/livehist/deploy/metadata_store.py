@@ -38,6 +38,7 @@ class OpenedStore(NamedTuple):
     run_renewals: RenewalRunner | None = None
     can_vote: Callable[[], Awaitable[bool]] | None = None
     has_own_quorum: Callable[[], Awaitable[bool]] | None = None
+    is_rejoining: Callable[[], bool] = bool
 
 
 async def open_metadata_store(config: MasterConfig, network: Network, resources: AsyncExitStack) -> OpenedStore:
@@ -48,7 +49,9 @@ async def open_metadata_store(config: MasterConfig, network: Network, resources:
         member = _create_etcd_member(config.name, config.etcd, path)
         resources.push_async_callback((member_store := member.create_store()).close)
         run_renewals = functools.partial(_run_renewals_in_thread, member.create_store)
-        return OpenedStore(member_store, [member.run], run_renewals, member.can_vote, member.has_own_quorum)
+        return OpenedStore(
+            member_store, [member.run], run_renewals, member.can_vote, member.has_own_quorum, member.is_rejoining
+        )
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)
         resources.push_async_callback((external_store := create_store()).close)

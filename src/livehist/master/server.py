@@ -49,6 +49,7 @@ class MasterServer:
         run_renewals: RenewalRunner | None = None,
         can_vote: Callable[[], Awaitable[bool]] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
+        is_rejoining: Callable[[], bool] = bool,
     ) -> None:
         self._settings = settings
         self._network = network
@@ -57,7 +58,7 @@ class MasterServer:
         self._is_disk_hung = is_disk_hung
         is_sole_master = len(settings.master_addresses) == 1
         self._election = Election(
-            metadata, settings.name, settings.address, is_sole_master, run_renewals, self._probe_master
+            metadata, settings.name, settings.address, is_sole_master, run_renewals, self._probe_master, is_rejoining
         )
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
@@ -147,7 +148,7 @@ class MasterServer:
         self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))
-        self._leader.tasks.spawn(self._start_leader(self._leader, store.term))
+        self._leader.tasks.spawn(self._start_leader(self._leader, store))
         metrics.IS_LEADER.set(1)
         try:
             await self._leader.tasks.supervise()
@@ -160,13 +161,14 @@ class MasterServer:
         address, master_addresses = self._settings.address, self._settings.master_addresses
         return replication.ReplicatedBlobStore(self._blobs, self._network, address, master_addresses, term)
 
-    async def _start_leader(self, leader: Leader, term: int) -> None:
-        await self._peers.check_own_profile()
+    async def _start_leader(self, leader: Leader, store: FencedStore) -> None:
+        await run_all([self._peers.check_own_profile(), store.load_records()])
         await leader.load()
+        logger.info("%s has loaded the records of term %d", self._settings.name, store.term)
         await self._election.wait_for_lease_start()
         await leader.start()
         self._preloader.set_keys([])  # The jobs now reference their plans.
-        await self._peers.check_isolation(leader.machine, term)
+        await self._peers.check_isolation(leader.machine, store.term)
 
     async def _probe_master(self, address: str) -> None:
         await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)

@@ -73,6 +73,16 @@ def select_own_peers(state: MemberState, peers: Sequence[Announcement]) -> list[
     return list(peers) if len({peer.state.get_cluster_id() for peer in peers} - {None}) <= 1 else []
 
 
+def may_have_quorum(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> bool:
+    """Return whether to ask the peers' etcd before the admission. That delays a start which their quorum needs.
+
+    A learner may have been promoted already, which matters only to a copy.
+    """
+    return len(peers) < peer_count or all(
+        peer.is_running and (local.is_copy or peer.state.phase is not Phase.LEARNER) for peer in peers
+    )
+
+
 def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> Admission:
     """Decide from the announcements of those `peers`, out of `peer_count`, that are reachable."""
     state = local.state

@@ -28,6 +28,7 @@ _HEADER_BYTES, _SIZE_MASK, _PADDING_FLAG = 8, (1 << 56) - 1, 0x80
 # More than etcd flushes at once: a follower that lags by over 10,000 entries receives a snapshot instead.
 _MAX_TORN_RECORDS = 12_000
 _SECTOR_BYTES = 512
+_BLOCK_BYTES = 1 << 20
 _MAX_RECORD_BYTES = 16 << 20  # above etcd's `max-request-bytes`
 # The type and checksum of a record, and the size of its data. The zeros of a torn write never match.
 _RECORD_PREFIX = re.compile(rb"\x08[\x01-\x05]\x10[\x80-\xff]{0,4}[\x01-\x7f]\x1a([\x80-\xff]{0,3}[\x01-\x7f])")
@@ -107,6 +108,16 @@ def _append_state(log_file: Path, previous: _Record, state: bytes) -> None:
         os.fsync(file)
 
 
+def _read_written_bytes(log_file: Path) -> bytes:
+    """Return the content without the zeros of its preallocated end. `rstrip` alone would hold the GIL for 0.2 s."""
+    with log_file.open("rb") as file:
+        for offset in reversed(range(0, log_file.stat().st_size, _BLOCK_BYTES)):
+            block = os.pread(file.fileno(), _BLOCK_BYTES, offset)
+            if block != bytes(len(block)):
+                return file.read(offset + len(block.rstrip(b"\0")))
+    return b""
+
+
 def has_corrupt_frame(data_directory: Path) -> bool:
     """Return whether a frame of the last log file has a wrong size, which a torn write cannot cause.
 
@@ -132,7 +143,7 @@ def has_zeroed_sector(data_directory: Path) -> bool:
     etcd takes that for a torn write and truncates the log, but the disk may also have lost an acknowledged sector.
     """
     log_file = max(data_directory.glob("member/wal/*.wal"), default=None)
-    if log_file is None or bytes(_SECTOR_BYTES) not in (content := log_file.read_bytes().rstrip(b"\0")):
+    if log_file is None or bytes(_SECTOR_BYTES) not in (content := _read_written_bytes(log_file)):
         return False
     end_offset = 0
     with contextlib.suppress(ValueError, KeyError, TypeError):
@@ -174,7 +185,7 @@ def commit_logged_entries(data_directory: Path) -> None:
             end_offset = 0
             for record in _read_records(log_file):
                 last_record_by_type[record.type], end_offset = record, record.end_offset
-            if len(log_file.read_bytes().rstrip(b"\0")) > end_offset:
+            if len(_read_written_bytes(log_file)) > end_offset:
                 raise ValueError(f"{log_file.name} has data after its last record")
         state = _decode_fields(last_record_by_type[_STATE_RECORD].data)
         last_index = _decode_fields(last_record_by_type[_ENTRY_RECORD].data)[_ENTRY_INDEX]

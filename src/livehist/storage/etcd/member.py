@@ -11,7 +11,14 @@ from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
-from livehist.storage.etcd.admission import Admission, Announcement, Phase, decide_admission, select_own_peers
+from livehist.storage.etcd.admission import (
+    Admission,
+    Announcement,
+    Phase,
+    decide_admission,
+    may_have_quorum,
+    select_own_peers,
+)
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
 from livehist.storage.etcd.consistency import MemberStore, has_intact_records, is_member_corrupt
 from livehist.storage.etcd.leadership import colocate_leaders, transfer_leadership
@@ -38,6 +45,7 @@ _COMPARISON_INTERVAL_SECONDS = 300.0
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
+_SECOND_PEER_TIMEOUT_SECONDS = 0.4  # Longer than the interval between announcements.
 _FIRST_VALIDATION_TIMEOUT_SECONDS = 0.7
 _RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Two running peers that have not answered by then need this member for a quorum.
 _WARNING_INTERVAL_SECONDS = 10.0
@@ -97,6 +105,9 @@ class EtcdMember:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
         endpoints = [member.endpoint for member in (self._member, *self._peers)]
         return MemberStore(endpoints, self._client_context, lambda: self._state_file.state.etcd_cluster_id)
+
+    def is_rejoining(self) -> bool:
+        return self._state_file.state.phase in (Phase.EMPTY, Phase.STALE, Phase.LEARNER)
 
     async def can_vote(self) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -238,9 +249,17 @@ class EtcdMember:
     async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
+            while not await asyncio.to_thread(self._can_write_file):  # etcd would exit, and be admitted again.
+                self._log_problem(f"cannot write to {self._directory}")
+                await asyncio.sleep(_ADMISSION_POLL_SECONDS)
             start_time = get_time()
-            await self._wait_for_own_peers(get_announcements)
-            is_validated = await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
+            peers = await self._wait_for_own_peers(get_announcements)
+            while len(peers) < len(self._peers) and get_time() - start_time < _SECOND_PEER_TIMEOUT_SECONDS:
+                await asyncio.sleep(_ADMISSION_POLL_SECONDS)
+                peers = await self._wait_for_own_peers(get_announcements)
+            is_validated = may_have_quorum(
+                self._build_announcement(), peers, len(self._peers)
+            ) and await self._validate_disk(_FIRST_VALIDATION_TIMEOUT_SECONDS)
             while True:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = await self._wait_for_own_peers(get_announcements)
@@ -374,6 +393,9 @@ class EtcdMember:
         self._crash_count = self._crash_count + 1 if is_crash else 0
 
     def _is_disk_writable(self) -> bool:
+        return self._can_write_file() and shutil.disk_usage(self._directory).free >= _MIN_FREE_BYTES
+
+    def _can_write_file(self) -> bool:
         """A quota, a file size limit or a read-only mount refuses writes although the disk has free space."""
         probe_path = self._directory / "write-probe"
         try:
@@ -381,7 +403,7 @@ class EtcdMember:
             probe_path.unlink()
         except OSError:
             return False
-        return shutil.disk_usage(self._directory).free >= _MIN_FREE_BYTES
+        return True
 
     async def _monitor_process(self, process: asyncio.subprocess.Process) -> None:
         is_voter = False
@@ -421,6 +443,7 @@ class EtcdMember:
         (self._directory / FORCE_FILE_NAME).unlink(missing_ok=True)
         if self._state_file.state.phase is not Phase.STALE:
             await self._state_file.update_state(phase=Phase.VOTER)
+            logger.info("etcd member %s votes", self._member.name)
         await asyncio.to_thread(shutil.rmtree, self._discarded_directory, ignore_errors=True)
 
     async def _increment_counter(self, applied_index: int) -> None:

@@ -13,12 +13,12 @@ import aiohttp
 import msgspec
 
 from livehist.errors import UnavailableError
-from livehist.tasks import get_time
+from livehist.tasks import cancel_tasks, get_time
 
 _MIN_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1e6
-_FAILBACK_INTERVAL_SECONDS = 1.0
+_FAILBACK_INTERVAL_SECONDS = 0.25
 # etcd limits a page only by its keys, and sends nothing until it has encoded all of it.
 _FIRST_PAGE_KEY_COUNT = 8
 _MAX_PAGE_KEY_COUNT = 5_000
@@ -154,6 +154,8 @@ class EtcdStore:
         for offset in range(member_count):
             index = (first_index + offset) % member_count
             try:
+                if is_idempotent and index != 0:
+                    return await self._read_from_fallback(index, method, request)
                 return await self._gateways[index].call(method, request)
             except UnavailableError as error:
                 failures.append(str(error))
@@ -161,6 +163,23 @@ class EtcdStore:
                 if not is_idempotent and not isinstance(error, _NotDeliveredError):
                     break
         raise UnavailableError("; ".join(failures))
+
+    async def _read_from_fallback(self, index: int, method: str, request: object) -> Any:
+        """Also ask the first member once it has recovered. A learner can stay silent after the quorum has returned."""
+
+        async def read_from_first_member() -> Any:
+            assert self._failback is not None
+            await asyncio.wait([self._failback])
+            with contextlib.suppress(UnavailableError):
+                return await self._gateways[0].call(method, request)
+
+        read = asyncio.create_task(self._gateways[index].call(method, request))
+        hedged_read = asyncio.create_task(read_from_first_member())
+        try:
+            await asyncio.wait([read, hedged_read], return_when=asyncio.FIRST_COMPLETED)
+            return await read if read.done() or hedged_read.result() is None else hedged_read.result()
+        finally:
+            await cancel_tasks([read, hedged_read])
 
     def _deactivate_member(self, index: int) -> None:
         if index == self._active_index:
@@ -170,10 +189,11 @@ class EtcdStore:
 
     async def _reactivate_first_member(self) -> None:
         while self._active_index != 0:
-            await asyncio.sleep(_FAILBACK_INTERVAL_SECONDS)
-            with contextlib.suppress(UnavailableError):
+            try:
                 await confirm_quorum(self._gateways[0])
                 self._active_index = 0
+            except UnavailableError:
+                await asyncio.sleep(_FAILBACK_INTERVAL_SECONDS)
 
 
 async def confirm_quorum(gateway: EtcdGateway) -> None:

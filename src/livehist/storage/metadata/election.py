@@ -23,8 +23,6 @@ RESIGNATION_BACKOFF_SECONDS = 6.0
 MAX_STALL_SECONDS = 5.0  # Renewals pause once the leader's event loop has not run for this long.
 _POLL_INTERVAL_SECONDS = 0.2
 _RENEWAL_INTERVAL_SECONDS = 0.25
-# After an outage of the store, the leader gets this long to renew before a follower takes over.
-_RECOVERY_GRACE_SECONDS = 0.75
 _CRASH_SILENCE_SECONDS = 0.6  # After this long without a renewal, followers probe whether the leader has crashed.
 _CRASH_PROBE_TIMEOUT_SECONDS = 0.5
 _MAX_CLOCK_RATE_RATIO = 1.5
@@ -65,7 +63,7 @@ class Election:
 
     Without `run_renewals`, the lease is renewed on the caller's event loop. `probe_master(address)` raises
     `UnavailableError` if the connection is refused or reset. Such a leader is replaced before its lease expires, and
-    its successor's lease starts only then. See journal/loaded-failover.md.
+    its successor's lease starts only then. See journal/loaded-failover.md. No term is proposed while `is_rejoining()`.
     """
 
     def __init__(
@@ -76,11 +74,13 @@ class Election:
         is_sole_master: bool,
         run_renewals: RenewalRunner | None = None,
         probe_master: Callable[[str], Awaitable[object]] | None = None,
+        is_rejoining: Callable[[], bool] = bool,
     ) -> None:
         self.leader_address: str | None = None
         self._metadata = metadata
         self._run_renewals = run_renewals or (lambda send_renewals: send_renewals(metadata))
         self._probe_master = probe_master
+        self._is_rejoining = is_rejoining
         self._name = name
         self._address = address
         self._is_sole_master = is_sole_master
@@ -113,8 +113,6 @@ class Election:
         while True:
             try:
                 record = await self._observe_leader()
-                if has_failed:
-                    self._takeover_time = max(self._takeover_time, get_time() + _RECOVERY_GRACE_SECONDS)
                 has_failed = False
                 # No further poll is needed if the lease expires this soon: a renewal makes the proposal fail.
                 if 0 < (remaining_seconds := self._takeover_time - get_time()) < 2 * _POLL_INTERVAL_SECONDS:
@@ -191,7 +189,7 @@ class Election:
     def _can_take_over(self, record: _LeaderRecord) -> bool:
         now = get_time()
         is_vacant = record.address is None or record.name == self._name or now >= self._takeover_time
-        return self._is_sole_master or (is_vacant and now >= self._backoff_end_time)
+        return self._is_sole_master or (is_vacant and now >= self._backoff_end_time and not self._is_rejoining())
 
     def _has_restarted_before_lease_start(self, record: _LeaderRecord) -> bool:
         """A leader keeps the timestamps of earlier terms until their leases have expired."""
@@ -203,7 +201,7 @@ class Election:
         """A wrong answer costs a failover or the wait for the lease, but no safety."""
         earliest_time = max(self._renewed_at + _CRASH_SILENCE_SECONDS, self._backoff_end_time)
         is_due = earliest_time <= get_time() < self._takeover_time - _CRASH_PROBE_TIMEOUT_SECONDS
-        if is_due and self._probe_master and self.leader_address:
+        if is_due and self._probe_master and self.leader_address and not self._is_rejoining():
             try:
                 async with asyncio.timeout(_CRASH_PROBE_TIMEOUT_SECONDS):
                     await self._probe_master(self.leader_address)

@@ -58,11 +58,10 @@ class FencedStore:
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
         """Return a snapshot of intact records that contains no write of a later term."""
-        records = await self._load_records()
-        await self.confirm_leadership()
+        records = await self.load_records()
         return dict(sorted(item for item in records.entries.items() if item[0].startswith(prefix)))
 
-    async def _load_records(self) -> CheckedRecords:
+    async def load_records(self) -> CheckedRecords:
         """Read and verify the store once, before the term's first transaction. A corrupt store ends the term."""
         async with self._load_lock:
             if self._records is None:
@@ -160,7 +159,7 @@ class FencedStore:
         return group
 
     async def _apply_group(self, group: list[_Commit]) -> None:
-        records = await self._load_records()
+        records = await self.load_records()
         writes = {key: value for commit in group for key, value in commit.writes.items()}
         writes[CHECKSUM_KEY] = records.encode_checksum(writes)
         # An operator who edits records deletes the checksum. Only a new term can read the edits.
