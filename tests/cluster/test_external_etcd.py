@@ -25,6 +25,7 @@ from livehist.transport.credentials import TlsFiles
 from tests.cluster.etcd_cluster import HOST, create_tls_files
 from tests.cluster.test_derived_data import wait_until, write_tree
 from tests.cluster.test_derived_life_cycle import read_ids, submit_skim
+from tests.cluster.test_etcd import fail_write
 from tests.metadata_checks import check_metadata_store
 
 ENDPOINT = f"{HOST}:7379"
@@ -85,6 +86,20 @@ def test_store_uses_only_its_own_keys(tmp_path, tls):
 
     with run_etcd(tmp_path, tls):
         uvloop.run(check_store())
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_store_opens_on_a_full_disk(tmp_path, tls, monkeypatch, is_upgraded):
+    async def write_entry():
+        async with open_store(tls, "first", tmp_path / "a") as (store, _):
+            assert await store.transact({}, {"election/leader": b""})
+
+    with run_etcd(tmp_path, tls):
+        uvloop.run(write_entry())
+        if is_upgraded:
+            (tmp_path / "a-disk").unlink()
+        monkeypatch.setattr("livehist.storage.etcd.external.write_file", fail_write)
+        uvloop.run(write_entry())
 
 
 def test_master_that_has_lost_its_disk_waits_for_both_peers(tmp_path, tls, monkeypatch):

@@ -106,7 +106,8 @@ class ExternalEtcdStore:
                 f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
             )
         disk_entry = await self._identify_disk(master_addresses, address, probe_master)
-        write_file(self._id_path, [stored_id])
+        if self._id is None:
+            write_file(self._id_path, [stored_id])
         self._id = stored_id
         await self.transact({}, masters_entry | disk_entry)
         self._disk_entry = disk_entry
@@ -132,7 +133,13 @@ class ExternalEtcdStore:
                 )
             await self._check_peers(master_addresses, address, ids_by_address.keys(), probe_master)
         if disk_id is None:
-            write_file(self._disk_id_path, [disk_id := new_id])
+            try:
+                write_file(self._disk_id_path, [disk_id := new_id])
+            except OSError as error:
+                if self._id is None or self._disk_id_path.exists():
+                    raise
+                logger.warning("cannot write %s; the next start tries again: %s", self._disk_id_path, error)
+                return {}  # The disk of an earlier release stays without an ID.
         return {_DISK_PREFIX + address: b" ".join([*known_ids[:1], disk_id])}
 
     async def _read_disk_ids(self, master_addresses: Sequence[str]) -> dict[str, list[bytes]]:
