@@ -188,5 +188,7 @@ class LeaderConnection:
             # A follower may still name a lost leader, so only the first answer is followed without confirmation.
             if answer.address is not None and (answer.address == address or not self._has_answer):
                 self._leader = answer.address
+            if answer.can_relay and self._leader in self._unreachable_addresses:
+                self._leader = address
             self._has_answer = True
             self._addresses = list(dict.fromkeys([*self._addresses, *answer.master_addresses]))

@@ -1,21 +1,31 @@
 """A master: it stores blobs, stands for election, and passes requests to its `Leader` while it leads."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
 from livehist import metrics
 from livehist.control.ticker import call_periodically
-from livehist.errors import NotLeaderError, UnavailableError
-from livehist.master.client_contact import ClientContact
+from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
+from livehist.master.client_relay import ClientRelay, RelayedUser
 from livehist.master.leader import Leader
 from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.master.settings import LeaderSettings
 from livehist.model import client_messages
+from livehist.model.codec import decode
 from livehist.model.control_messages import Report
 from livehist.model.message import Message
-from livehist.model.node_messages import GetMasterState, GetPeerState, LeaderUnreachable, MasterState, PreloadPlans
+from livehist.model.node_messages import (
+    GetMasterState,
+    GetPeerState,
+    LeaderUnreachable,
+    MasterState,
+    PreloadPlans,
+    RelayedRequest,
+    RelayPermit,
+)
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
@@ -64,7 +74,7 @@ class MasterServer:
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
         self._peers = Peers(settings, network)
-        self._client_contact = ClientContact()
+        self._relay = ClientRelay(network, lambda: self._election.leader_address)
 
     @property
     def leader(self) -> Leader | None:
@@ -101,20 +111,19 @@ class MasterServer:
             if self._leader is not None and self._election.has_lease:
                 self._leader.receive_report(message)
         elif isinstance(message, LeaderUnreachable) and (leader := self.leader):
-            leader.tasks.spawn(self._client_contact.check_report(leader.tokens, message.token))
+            leader.tasks.spawn(self._send_relay_permit(leader, message))
+        elif isinstance(message, RelayPermit):
+            self._relay.add_permit(message)
 
     async def handle_request(self, request: Request) -> Reply:
-        if request.user is not None:
-            self._client_contact.record_request()
         if isinstance(request.message, client_messages.GetLeader):
-            address = self._election.leader_address
-            if (
-                address
-                and address in request.message.unreachable_addresses
-                and isinstance(request.user, _UnverifiedUser)
-            ):
-                self._network.send(address, LeaderUnreachable(request.user.token))
-            return Reply(client_messages.Leader(address, self._settings.master_addresses))
+            return Reply(self._describe_leader(request.message, request.user))
+        if isinstance(request.user, RelayedUser):
+            return await self._relay.forward_request(request, request.user.token)
+        if isinstance(relayed := request.message, RelayedRequest) and request.user is None:
+            request = Request(
+                decode(relayed.message, Message), request.payload, await self._verify_token(relayed.token)
+            )
         if isinstance(request.message, replication.REQUEST_TYPES):
             return await replication.handle_blob_request(self._blobs, request)
         if isinstance(request.message, GetMasterState) and request.user is None:
@@ -129,7 +138,7 @@ class MasterServer:
         if is_view_request and isinstance(user := request.user, _UnverifiedUser) and self._leader is not None:
             # A refused client would return only after the sites, whose batches then delay its view.
             await self._leader.tasks.call(self._leader.records_loaded.wait(), NotLeaderError(_TERM_ENDED))
-            request = request._replace(user=await self.authenticate_user(user.token))
+            request = request._replace(user=await self._verify_token(user.token))
         leader = self._view_leader if is_view_request else self.leader
         if leader is None or isinstance(request.user, _UnverifiedUser):
             raise NotLeaderError(f"{self._settings.name} does not lead")
@@ -137,6 +146,22 @@ class MasterServer:
         return await leader.tasks.call(leader.handle_request(request), NotLeaderError(_TERM_ENDED))
 
     async def authenticate_user(self, token: str) -> str:
+        return self._relay.find_user(token) or await self._verify_token(token)
+
+    def _describe_leader(self, request: client_messages.GetLeader, user: str | None) -> client_messages.Leader:
+        address = self._election.leader_address
+        is_unreachable = address in request.unreachable_addresses
+        if address and address != self._settings.address and is_unreachable and isinstance(user, _UnverifiedUser):
+            self._network.send(address, LeaderUnreachable(user.token, self._settings.address))
+        can_relay = is_unreachable and isinstance(user, RelayedUser)
+        return client_messages.Leader(address, self._settings.master_addresses, can_relay)
+
+    async def _send_relay_permit(self, leader: Leader, report: LeaderUnreachable) -> None:
+        with contextlib.suppress(AuthenticationError):
+            user = await leader.tokens.authenticate_user(report.token)
+            self._network.send(report.follower_address, RelayPermit(report.token, user, self._settings.address))
+
+    async def _verify_token(self, token: str) -> str:
         if leader := self._view_leader:
             return await leader.tokens.authenticate_user(token)
         user = _UnverifiedUser()

@@ -38,6 +38,7 @@ class GetLeader(Message):
 class Leader(Message):
     address: str | None
     master_addresses: list[str]
+    can_relay: bool = False  # The answering master forwards the caller's requests to `address`.
 
 
 class RegisterDataset(Mutation):

@@ -58,6 +58,22 @@ class LeaderUnreachable(Message):
     """From a follower to the leader: the client with `token`, which is unverified, reaches only other masters."""
 
     token: str
+    follower_address: str
+
+
+class RelayPermit(Message):
+    """The leader's answer to `LeaderUnreachable`, if `token` is valid."""
+
+    token: str
+    user: str
+    leader_address: str
+
+
+class RelayedRequest(Message):
+    """From a follower to the leader: the encoded `message` of the client with `token`. The payload is the client's."""
+
+    token: str
+    message: bytes
 
 
 class PreloadPlans(Message):
