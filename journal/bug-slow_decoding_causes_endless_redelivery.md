@@ -9,9 +9,11 @@
 - **Second fix:** On an overloaded machine, one run still had 8 timeouts. The trailers come from the receiver's event loop,
   and single calls on this 75 MB partial hold the GIL for 1 to 2 s of CPU time, in threads of low priority. The timeout now
   grows by 1 s per 2 MB. TCP's keep-alive still detects a lost peer, and a sender gives up on a former parent as before.
+- **Third fix:** At a load average of 100 on 32 cores, 8 deliveries still timed out. No fixed timeout can cover a starved
+  thread that holds the GIL, at either end. Such a stall also stops the parent's directives, so a delivery's timeout now starts
+  again unless they have been arriving. Trailers cover every delivery that needs a thread: above 64 KiB instead of 1 MiB.
+  No timeout at all was rejected: a proxy can lose one connection while the others work.
 - **Cost:** Old cyclic garbage can stay for 10 minutes. A heap that is still large then gets its pause.
 - **Test:** `test_delivery_is_answered_with_trailers_while_it_is_decoded`,
   `test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there`,
-  `test_full_garbage_collection_is_deferred_while_the_heap_is_large`
-
-**Still open under overload.** At b344d39, at a load average of about 100 on 32 cores, the script counted 8 deliveries that timed out. Both queries completed in time.
+  `test_full_garbage_collection_is_deferred_while_the_heap_is_large`, `tests/unit/test_stalled_parent.py`

@@ -54,13 +54,13 @@ class SimulatedNetwork:
             latency += world.draw_delay(0.01, 10.0)
         world.loop.call_later(latency, self._deliver_message, target, data, is_delayed)
 
-    async def call(self, address, message, payload=(), *, timeout):
+    async def call(self, address, message, payload=(), *, timeout, is_peer_stalled=bool):
         if address not in self.world.hosts:
             raise UnavailableError(f"cannot connect to {address!r}")
         if isinstance(message, asyncio.Future):
             message = await asyncio.shield(message)
         call = Call(self, self.world.hosts[address], encode(message), b"".join(payload))
-        return await call.get_response(timeout)
+        return await call.get_response(timeout, is_peer_stalled)
 
     async def open_connection(self, address):
         """Simulated calls need no connection."""
@@ -89,20 +89,22 @@ class Call:
         self._outcome = network.process.create_future()
         self._progressed_at = network.process.time()
 
-    async def get_response(self, timeout):
+    async def get_response(self, timeout, is_peer_stalled):
         if self._network.process.is_alive:
             self._world.update_digest(self._message_data + self._payload)
             self._transfer_bytes(self._source, self._target, measure_payload(self._payload), self._accept_request)
-        self._check_timeout(timeout)
+        self._check_timeout(timeout, is_peer_stalled)
         try:
             return await self._outcome
         finally:
             self._timer.cancel()
 
-    def _check_timeout(self, timeout):
+    def _check_timeout(self, timeout, is_peer_stalled):
         process = self._network.process
         if (remaining_seconds := self._progressed_at + timeout - process.time()) > 0:
-            self._timer = process.call_later(remaining_seconds, self._check_timeout, timeout)
+            self._timer = process.call_later(remaining_seconds, self._check_timeout, timeout, is_peer_stalled)
+        elif is_peer_stalled():
+            self._timer = process.call_later(timeout, self._check_timeout, timeout, is_peer_stalled)
         else:
             resolve_future(self._outcome, UnavailableError(f"{self._target} was silent for {timeout:g} s"))
 

@@ -35,7 +35,7 @@ async def test_delivery_is_answered_with_trailers_while_it_is_decoded():
 @pytest.mark.parametrize(("parent_address", "attempt_count"), [("site", 1), ("other site", DELIVERY_ATTEMPT_COUNT)])
 @run_with_virtual_clock
 async def test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there(parent_address, attempt_count):
-    async def call_stalled_site(address, message, content, timeout):
+    async def call_stalled_site(address, message, content, timeout, is_peer_stalled):
         timeouts.append(timeout)
         await asyncio.sleep(min(timeout, stall_seconds))
         if timeout < stall_seconds:

@@ -19,12 +19,12 @@ from livehist.model.message import Done, Message
 from livehist.model.node_messages import ArtifactsPending, GetArtifacts
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial, merge_partials
-from livehist.tasks import TaskSet, run_in_thread_if_large
+from livehist.tasks import MAX_INLINE_BYTES, TaskSet, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
-MAX_QUICK_DELIVERY_BYTES = 1 << 20
-MIN_DECODED_BYTES_PER_SECOND = 2e6  # In one call that holds the GIL, for a partial of small Python objects.
+MAX_QUICK_DELIVERY_BYTES = MAX_INLINE_BYTES  # A larger one waits for a thread.
+MIN_DECODED_BYTES_PER_SECOND = 2e6  # For a partial of small Python objects, which starves the transfer threads.
 
 
 class MergingMachine(Protocol):
@@ -50,7 +50,7 @@ async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None
 
 
 def compute_delivery_timeout(content: list[Buffer]) -> float:
-    """A receiver sends no keep-alive while its GIL is held. A sender does not wait this long for a former parent."""
+    """It starts again while the parent sends no directives either, as when a decoder holds its GIL."""
     return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DECODED_BYTES_PER_SECOND
 
 

@@ -12,6 +12,7 @@ from livehist.model.queries import ChunkFailure
 MAX_UNACKNOWLEDGED_EVENTS = 1000
 MAX_UNACKNOWLEDGED_CHARACTERS = 1 << 20  # Beyond it, logs are dropped and the messages of failures are shortened.
 SHORT_MESSAGE_LENGTH = 400
+MIN_STALL_SECONDS = 2.0  # A gap between directives, of several heartbeats.
 
 
 class Uplink:
@@ -30,6 +31,7 @@ class Uplink:
         self._capacity = capacity
         self._is_synchronized = False  # No directive has been missed since the last one that answered a snapshot.
         self._job_reports: dict[str, JobReport] = {}
+        self._directive_received_at = self._stall_ended_at = -math.inf
         self._sequence = 0
         self._acknowledged_sequence = 0
         self._directive_sequence = 0
@@ -40,6 +42,10 @@ class Uplink:
     @property
     def is_acknowledged(self) -> bool:
         return self._acknowledged_sequence >= self._sequence
+
+    def is_parent_stalled(self, now: float) -> bool:
+        """Return whether no directives arrive, or they have only just resumed."""
+        return now - self._directive_received_at > MIN_STALL_SECONDS or now - self._stall_ended_at < MIN_STALL_SECONDS
 
     def set_capacity(self, capacity: Capacity) -> None:
         self._capacity = capacity
@@ -109,7 +115,9 @@ class Uplink:
         if self._is_synchronized or directive.lease_deadline < self.lease_deadline:
             self.lease_deadline = directive.lease_deadline
         self.parent_address, self.parent_incarnation = directive.address, directive.incarnation
-        self.last_received_at = now
+        if now - self._directive_received_at > MIN_STALL_SECONDS:
+            self._stall_ended_at = now
+        self.last_received_at = self._directive_received_at = now
         self._directive_sequence = directive.sequence
         self._acknowledged_sequence = max(self._acknowledged_sequence, directive.acknowledged_sequence)
         while self._sent_events and self._sent_events[0].sequence <= directive.acknowledged_sequence:

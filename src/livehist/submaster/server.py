@@ -234,7 +234,11 @@ class SubmasterServer:
             async with asyncio.timeout(None) as deadline:
                 self._deliveries[deadline] = address
                 response = await self._network.call(
-                    address, message, content, timeout=compute_delivery_timeout(content)
+                    address,
+                    message,
+                    content,
+                    timeout=compute_delivery_timeout(content),
+                    is_peer_stalled=lambda: self._machine.uplink.is_parent_stalled(get_time()),
                 )
             return response.get_message(Receipt)
         except InvalidRequestError as error:  # The payload is oversized.

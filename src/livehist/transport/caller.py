@@ -2,7 +2,7 @@
 
 import contextlib
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.model import codec
@@ -32,14 +32,21 @@ class Caller:
         # Large payloads reuse the connections whose congestion windows and buffers have already grown.
         self._bulk_pool = ConnectionPool(credentials, BULK_IDLE_TIMEOUT_SECONDS)
 
-    async def call(self, address: str, message: OutgoingMessage, payload: Sequence[Buffer], timeout: float) -> Response:
+    async def call(
+        self,
+        address: str,
+        message: OutgoingMessage,
+        payload: Sequence[Buffer],
+        timeout: float,
+        is_peer_stalled: Callable[[], bool] = bool,
+    ) -> Response:
         size = count_bytes(payload)
         check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
         pool = self._bulk_pool if size > frames.MAX_INLINE_PAYLOAD_BYTES else self._pool
-        connections = [await self._acquire_connection(pool, address, timeout)]
+        connections = [await self._acquire_connection(pool, address, timeout, is_peer_stalled)]
 
         async def add_connection() -> None:
-            connections.append(await self._acquire_connection(pool, address, timeout))
+            connections.append(await self._acquire_connection(pool, address, timeout, is_peer_stalled))
 
         outcome = None
         try:
@@ -72,9 +79,11 @@ class Caller:
         self._pool.close()
         self._bulk_pool.close()
 
-    async def _acquire_connection(self, pool: ConnectionPool, address: str, timeout: float) -> Connection:
+    async def _acquire_connection(
+        self, pool: ConnectionPool, address: str, timeout: float, is_peer_stalled: Callable[[], bool]
+    ) -> Connection:
         try:
-            return await pool.acquire(address, timeout)
+            return await pool.acquire(address, timeout, is_peer_stalled)
         except (AuthenticationError, ProtocolError) as error:
             if self._is_node:  # To a node, a misconfigured peer is one more peer that is down.
                 raise UnavailableError(f"cannot connect to {address}: {error}") from error

@@ -4,7 +4,7 @@ An address is "host:port".
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from livehist.errors import ProtocolError
@@ -69,11 +69,18 @@ class Network(Protocol):
         """Send a one-way message without blocking. It may be lost, and it never waits behind a payload."""
 
     async def call(
-        self, address: str, message: OutgoingMessage, payload: Sequence[Buffer] = (), *, timeout: float
+        self,
+        address: str,
+        message: OutgoingMessage,
+        payload: Sequence[Buffer] = (),
+        *,
+        timeout: float,
+        is_peer_stalled: Callable[[], bool] = bool,
     ) -> Response:
         """Call the handler at `address`, and raise any `LivehistError` that it raises.
 
-        Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds.
+        Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds. That timeout starts
+        again if `is_peer_stalled()` holds when it expires; TCP still detects a peer that is lost or accepts no bytes.
         Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
         """
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Callable
 
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.transport.addresses import is_loopback, split_address
@@ -29,14 +30,15 @@ class ConnectionPool:
         self._idle_by_address: dict[str, dict[Connection, asyncio.TimerHandle]] = {}  # Least recently used first.
         self._is_closed = False
 
-    async def acquire(self, address: str, timeout: float) -> Connection:
+    async def acquire(self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool) -> Connection:
         idle_connections = self._idle_by_address.get(address)
         while idle_connections:
             connection, timer = idle_connections.popitem()
             timer.cancel()
             if connection.stream.is_open:
+                connection.stream.is_peer_stalled = is_peer_stalled
                 return connection
-        return await self.open_connection(address, timeout)
+        return await self.open_connection(address, timeout, is_peer_stalled)
 
     def release(self, address: str, connection: Connection) -> None:
         idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
@@ -61,13 +63,16 @@ class ConnectionPool:
             self.close_idle_connections(address)
         self._threads.shutdown(wait=False)
 
-    async def open_connection(self, address: str, timeout: float) -> Connection:
+    async def open_connection(
+        self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool
+    ) -> Connection:
         """Raise the peer's refusal with its own class, and `UnavailableError` for a network failure."""
         host, port = split_address(address)
         if self._credentials.client_context is None and not is_loopback(host):
             raise AuthenticationError(f"{address} is not a loopback address, so it requires TLS: set ca_file")
         try:
             connection = Connection(await _connect_stream(host, port, timeout), self._threads)
+            connection.stream.is_peer_stalled = is_peer_stalled
             with contextlib.ExitStack() as on_error:
                 on_error.callback(connection.stream.close)
                 await self._authenticate(connection, host, timeout)

@@ -26,6 +26,7 @@ class Stream(asyncio.Protocol):
     """
 
     def __init__(self, on_connected: Callable[["Stream"], None] | None = None) -> None:
+        self.is_peer_stalled: Callable[[], bool] = bool  # A timeout that expires while this holds starts again.
         self._on_connected = on_connected
         self._loop = asyncio.get_running_loop()
         self._received = bytearray()
@@ -179,7 +180,7 @@ class Stream(asyncio.Protocol):
                 timer.cancel()
         previous_count = self._unsent_byte_count
         self._unsent_byte_count = 0 if has_event else self._count_unsent_bytes()
-        if not has_event and self._unsent_byte_count >= previous_count:
+        if not has_event and self._unsent_byte_count >= previous_count and not self.is_peer_stalled():
             raise TimeoutError(f"no byte moved for {timeout:g} s")
 
     def _count_unsent_bytes(self) -> int:

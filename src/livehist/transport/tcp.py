@@ -1,6 +1,6 @@
 """The `Network` of a node, over TCP."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from livehist.model.codec import Buffer
 from livehist.model.message import Message
@@ -32,9 +32,15 @@ class TcpNetwork:
         self._sender.send(self._routes.get(address, address), message)
 
     async def call(
-        self, address: str, message: OutgoingMessage, payload: Sequence[Buffer] = (), *, timeout: float
+        self,
+        address: str,
+        message: OutgoingMessage,
+        payload: Sequence[Buffer] = (),
+        *,
+        timeout: float,
+        is_peer_stalled: Callable[[], bool] = bool,
     ) -> Response:
-        return await self._caller.call(self._routes.get(address, address), message, payload, timeout)
+        return await self._caller.call(self._routes.get(address, address), message, payload, timeout, is_peer_stalled)
 
     async def open_connection(self, address: str) -> None:
         await self._caller.open_connection(self._routes.get(address, address))

@@ -133,6 +133,9 @@ class OutputMachine:
     def parent_address(self) -> str:
         return self._uplink.parent_address
 
+    def is_parent_stalled(self, now: float) -> bool:
+        return self._uplink.is_parent_stalled(now)
+
     def add_partial(self, job_id: str, partial: Partial) -> bool:
         """Keep the outputs of a packet until their claim is decided. Return False if they were dropped."""
         job = self._get_job(job_id)

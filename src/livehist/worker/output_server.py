@@ -165,7 +165,13 @@ class OutputServer:
         message = DeliverPartial(job_id, self._name)
         for _ in range(DELIVERY_ATTEMPT_COUNT):
             try:
-                call = self._network.call(address, message, content, timeout=compute_delivery_timeout(content))
+                call = self._network.call(
+                    address,
+                    message,
+                    content,
+                    timeout=compute_delivery_timeout(content),
+                    is_peer_stalled=lambda: self._machine.is_parent_stalled(get_time()),
+                )
                 await run_with_background(call, self._check_parent(address))
                 return
             except InvalidRequestError:  # The payload is oversized.
