@@ -7,5 +7,5 @@
 - **Fix:** After a failure, chunks go to workers, and then sites, that have not failed yet. A site reports an error and
   returns its chunks once all its workers have failed, or at least three over 120 s while no other has a chunk. Only the
   leader applies `unavailable_timeout`, so the sites' timeouts no longer add up.
-- **Limit:** A query with one chunk tries only as many workers of each site as fit in those 120 s and the later rounds.
+- **Later:** Those 120 s [no longer end the search](bug-skim_fails_although_untried_workers_have_room.md).
 - **Test:** `test_query_with_fewer_chunks_than_workers_fails`, `test_chunk_reaches_the_only_worker_that_can_start_it`

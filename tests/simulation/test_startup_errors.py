@@ -49,6 +49,16 @@ def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_in
     run_one_chunk(monkeypatch, wait_for_end, attempt_seconds, ["s0", "s1"], 8, workers)
 
 
+@pytest.mark.parametrize("working_index", [0, 13, 23, None])
+def test_slow_attempts_reach_every_worker_in_logarithmic_time(monkeypatch, working_index):
+    async def wait_for_end(script):
+        expected_status = Status.FAILED if working_index is None else Status.COMPLETE
+        assert await script.wait_for_status(timeout=400) is expected_status  # One at a time, they would take 960 s.
+
+    workers = [name for index, name in enumerate(list_workers(["s0"], 24)) if index != working_index]
+    run_one_chunk(monkeypatch, wait_for_end, 40, ["s0"], 24, workers)
+
+
 @pytest.mark.parametrize("recovery_seconds", [15, 30, 45])
 def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet(monkeypatch, recovery_seconds):
     async def recover_site(script):

@@ -35,8 +35,10 @@ def test_startup_error_of_a_site_expires():
 
 
 @pytest.mark.parametrize(("busy_workers", "has_failed"), [([], True), (["d"], False)])
-def test_site_has_no_error_while_a_worker_that_has_not_failed_runs_a_chunk(busy_workers, has_failed):
+def test_site_has_no_error_while_a_worker_that_has_not_failed_in_this_round_runs_a_chunk(busy_workers, has_failed):
     failures = StartupFailures()
+    failures.record_failure("d", now=0.0)
+    failures.set_site_error("no space", now=0.0)
     for index, worker in enumerate("abc"):
         failures.record_failure(worker, now := index * MAX_SEARCH_SECONDS)
     assert failures.has_round_failed(list("abcd"), busy_workers, now) == has_failed
@@ -74,7 +76,6 @@ def test_timeout_restarts_when_a_site_without_an_error_returns():
     assert not errors.may_end_final_round(["b"])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-skim_fails_although_untried_workers_have_room.md")
 def test_site_has_no_error_while_a_worker_is_untried_however_long_the_attempts_take():
     failures = StartupFailures()
     for index, worker in enumerate("abc"):

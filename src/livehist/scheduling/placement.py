@@ -107,13 +107,16 @@ class Placement:
     def iter_duplicates(self, overdue: BitMap, allows_busy: bool) -> Iterator[tuple[str, BitMap]]:
         """Divide `overdue` among the candidates that would start them at once. The first claim wins.
 
-        With `allows_busy`, a candidate may first have to serve other jobs.
+        With `allows_busy`, a candidate may first have to serve other jobs, and a slow one gets the chunks that no
+        healthy one can ever take. An idle candidate has no run that could show its recovery.
         """
         job = self._job
-        targets = [item for item in self._targets if not item.is_slow and (allows_busy or item.contention < 1)]
+        targets = [item for item in self._targets if allows_busy or (not item.is_slow and item.contention < 1)]
+        healthy_targets = [item for item in targets if not self._is_impaired(item)]
         for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
-            holder = job.ledger.holders.get(target.name)
-            chunks = (overdue if holder is None else overdue - holder.held) - target.excluded
+            chunks = self._select_duplicable_chunks(target, overdue)
+            for other in healthy_targets if target.is_slow else ():
+                chunks -= self._select_duplicable_chunks(other, chunks)
             busy_count = len(job.compute_unfinished(target.name)) + len(job.compute_assignable(target.name))
             if chunks and (idle_count := target.slot_count - busy_count) > 0:
                 weight = idle_count * constants.RUN_SECONDS / self._seconds_per_weight
@@ -121,6 +124,10 @@ class Placement:
                 chunks = BitMap(job.table.take_prefix(indexes, weight, idle_count))
                 overdue = overdue - chunks
                 yield target.name, chunks
+
+    def _select_duplicable_chunks(self, target: Candidate, chunks: BitMap) -> BitMap:
+        holder = self._job.ledger.holders.get(target.name)
+        return (chunks if holder is None else chunks - holder.held) - target.excluded
 
     def _estimate_from_started_chunks(self) -> float:
         """Before any chunk has finished, the time for which the first ones have run is the only evidence."""

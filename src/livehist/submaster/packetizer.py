@@ -144,10 +144,17 @@ class Packetizer(OutputCollector):
         job.startup_failures.record_failure(worker.name, now)
         job.planned.pop(worker.name, None)
         self._planner.request_plan(job, now)
-        busy_workers = [name for name in job.ledger.holders if job.compute_unfinished(name)]
-        if job.startup_failures.has_round_failed(self._list_active_workers(), busy_workers, now):
+        if job.startup_failures.has_round_failed(self._list_active_workers(), job.list_busy_workers(), now):
             job.startup_failures.set_site_error(f"{worker.name}: {message}", now)
             self._return_chunks(job, job.ledger.owned - job.ledger.claimed - job.ledger.received)
+
+    def _duplicate_unstarted_chunk(self, job: SiteJob, now: float) -> None:
+        """With one attempt at a time, a job with one chunk would need hours to fail at every worker."""
+        failures, ledger = job.startup_failures, job.ledger
+        if failures.is_failing and (chunks := ledger.owned - ledger.claimed - ledger.received - job.returning):
+            workers = [name for name in self._list_active_workers() if self.children[name].is_responsive(now)]
+            for name in failures.select_parallel_workers(workers, job.list_busy_workers(), now):
+                self._send_packet(self.children[name], job, [chunks.min()], is_speculative=True)
 
     def _list_active_workers(self) -> list[str]:
         return [name for name, worker in self.children.items() if worker.slot_count]
@@ -213,6 +220,7 @@ class Packetizer(OutputCollector):
         for name in job.recalled:
             self._notify_child(name, job.spec.id)
         self._offer_job(job, now)
+        self._duplicate_unstarted_chunk(job, now)
 
     def _build_candidates(self, job: SiteJob, now: float) -> list[Candidate]:
         common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job)

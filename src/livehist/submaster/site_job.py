@@ -42,6 +42,9 @@ class SiteJob(PlannedJob):
     def partial_bytes(self, byte_count: int) -> None:
         self.estimator.partial_bytes = byte_count
 
+    def list_busy_workers(self) -> list[str]:
+        return [name for name in self.ledger.holders if self.compute_unfinished(name)]
+
     def list_chunks(self, indexes: Sequence[int]) -> list[Chunk]:
         return list(map(self.chunks.__getitem__, indexes))
 

@@ -11,7 +11,7 @@ SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again
 MIN_FAILURE_SECONDS = 3.0  # A job with one chunk spends this at each site in turn.
 MIN_ROUND_SECONDS = 10.0  # Unless all workers have failed.
 MIN_FAILED_WORKER_COUNT = 3
-MAX_SEARCH_SECONDS = 120.0  # Until then, a site has no error while one of its workers has not been tried.
+MAX_SEARCH_SECONDS = 60.0  # After this long, the workers that have not been tried get duplicates.
 
 
 class _Failure(NamedTuple):
@@ -28,6 +28,10 @@ class StartupFailures:
         self._round: dict[str, float] = {}  # By worker: the time of its first failure in this round.
         self._failed_at = -math.inf
         self._error, self._error_deadline = "", -math.inf
+
+    @property
+    def is_failing(self) -> bool:
+        return self._failing_since < math.inf
 
     def record_failure(self, worker: str, now: float) -> None:
         previous = self._by_worker.get(worker)
@@ -51,11 +55,20 @@ class StartupFailures:
             workers = self._list_untried(workers) or [name for name in workers if name not in self._round] or workers
         return [name for name in workers if not self._is_in_backoff(name, now)]
 
+    def select_parallel_workers(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> list[str]:
+        """Return those of `workers` that should try a duplicate. The number of concurrent attempts doubles."""
+        if now - self._failing_since < MAX_SEARCH_SECONDS:
+            return []
+        untried = self._list_untried(workers)
+        idle_workers = [name for name in untried if name not in busy_workers]
+        failed_count, running_count = len(workers) - len(untried), len(untried) - len(idle_workers)
+        return idle_workers[: max(0, failed_count - running_count)]
+
     def has_round_failed(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> bool:
-        """Return whether all `workers` have failed. A job with few chunks stops at several, unless another is busy."""
+        """Return whether all `workers` have failed. In later rounds several suffice, unless another is busy."""
         if now - self._failing_since < MIN_FAILURE_SECONDS or not all(map(self._round.__contains__, busy_workers)):
             return False
-        if now - self._failing_since < MAX_SEARCH_SECONDS and self._list_untried(workers):
+        if self._list_untried(workers):
             return False
         has_lasted = now - min(self._round.values(), default=now) >= MIN_ROUND_SECONDS
         return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.keys() >= set(workers)

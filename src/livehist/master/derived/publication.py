@@ -90,6 +90,7 @@ class Publication:
         self._groups_by_name: dict[str, list[PartGroup]] = {}
         self._combined_files: dict[PartGroup, FileRecord | None] = {}
         self._promotion_errors: dict[PartGroup, str] = {}
+        self._failure_counts: Counter[str] = Counter()  # Of the attempts of all tasks, by root.
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
         self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
         self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
@@ -137,6 +138,7 @@ class Publication:
             return
         if isinstance(result, str):
             task.next_attempt_at, task.error = now, result
+            self._failure_counts[root] += 1
             return
         self._progressed_at = now
         match task.request:
@@ -309,8 +311,11 @@ class Publication:
             roots = [root for root in slots_by_root if root not in task.tried_roots]
             if not roots or len(task.tried_roots) >= MAX_ATTEMPTS_PER_TASK:
                 if not task.running_roots:
-                    self._retry_or_abandon_task(task, now)
+                    self._retry_or_abandon_task(task, roots, now)
                 continue
+            if task.failed_since < math.inf:  # Otherwise every round would try the same workers.
+                min_count = min(self._failure_counts[root] for root in roots)
+                roots = [root for root in roots if self._failure_counts[root] == min_count]
             root = min(roots, key=lambda root: (busy_counts[root] // slots_by_root[root], -task.byte_counts[root]))
             if busy_counts[root] >= slots_by_root[root] and running_count:
                 if task.tried_roots:
@@ -325,9 +330,12 @@ class Publication:
             running_count += 1
             yield task, root
 
-    def _retry_or_abandon_task(self, task: Task, now: float) -> None:
+    def _retry_or_abandon_task(self, task: Task, untried_roots: list[str], now: float) -> None:
+        """A required task continues at once while a worker has not failed any task."""
         task.failed_since = min(task.failed_since, now)
-        if now < task.failed_since + (self._unavailable_timeout if task.is_required else MIN_UNAVAILABLE_TIMEOUT):
+        if task.is_required and not all(self._failure_counts[root] for root in untried_roots):
+            task.tried_roots = set()
+        elif now < task.failed_since + (self._unavailable_timeout if task.is_required else MIN_UNAVAILABLE_TIMEOUT):
             task.tried_roots, task.next_attempt_at = set(), now + RETRY_SECONDS
         else:
             self._abandon_task(task, task.error)
