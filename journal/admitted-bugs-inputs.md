@@ -18,4 +18,4 @@ Earlier entries and the user documents admitted these. A model went through them
 | | S3 answers 403 for an absent key, which fails registrations | No bug. An expired token gets the same answer, and taking it for absence would drop files and replicas. With `s3:ListBucket`, S3 answers 404; the manual says so. S3 itself was not tried. |
 | | A query outlasts `unavailable_timeout` while another client holds open an XRootD file that an identical copy has replaced | Not reproduced. With four such files, queries completed in 0.3 s under a storage root and in 0.8 s outside one. A query on the unregistered URLs failed after 6.7 s and named the cause. |
 | | `roots://` and HTTPS were not tried | With XRootD 5.5.3 requiring TLS, a glob was registered, queried, verified and refreshed under a storage root and outside one, and read by `run_local`. The suite's HTTP servers use TLS. |
-| | An optional numeric column of an RNTuple fails `Runner` | No bug: coffea raises the same error for that file. |
+| | An optional numeric column of an RNTuple fails `Runner` | [Fixed](bug-optional_column_makes_runner_fail.md), although coffea raises the same error for that file. |

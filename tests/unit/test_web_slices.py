@@ -11,7 +11,7 @@ from livehist.model.queries import QueryInfo, QueryOptions, Status
 from livehist.outputs.tree import Outputs
 from livehist.web.plots import PlotCatalog
 from livehist.web.protocol import Category, SliceRequest, decode_command, encode_message
-from livehist.web.slices import Slice, flatten_outputs
+from livehist.web.slices import Slice, flatten_outputs, index_totals
 from livehist.web.static_image import _draw_series, _draw_slice
 from livehist.web.summaries import RateEstimator
 
@@ -25,7 +25,8 @@ def fetch_slice(value, roles=None, dataset=None, datasets=DATASETS):
     (plot,) = catalog.plots_by_id.values()
     resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset))
     selected = flatten_outputs(outputs.select(resolved.selections).to_user())
-    return plot, json.loads(encode_message(resolved.build_message(selected, {})))
+    totals = index_totals(outputs.select(resolved.totals_selections).to_user(), outputs.describe())
+    return plot, json.loads(encode_message(resolved.build_message(selected, {}, totals)))
 
 
 @pytest.fixture
@@ -317,6 +318,17 @@ def test_varied_data_are_not_copied_in_a_sparse_region(filled, shown):
     assert (message["series"][1]["values"], message["series"][1]["is_nominal"]) == ([0], False)
 
 
+@pytest.mark.parametrize("label", ["nominal", "observed", "not_on_the_axis"])
+def test_unvaried_data_are_copied_in_each_region(label):
+    variations = ["nominal", "up", "down", "observed"]
+    histogram = (
+        hist.Hist.new.StrCat(["tight", "loose"]).StrCat(variations).StrCat(["dy", "muons"]).Reg(1, 0, 1).Weight()
+    )
+    histogram.fill(["tight", "loose", "loose"], label, "muons", 0.5).fill("tight", variations, "dy", 0.5)
+    _, message = fetch_slice(histogram, (Category("loose"), Category("down"), "series", "x"))
+    assert [(item["values"], item["is_nominal"]) for item in message["series"]] == [([0], False), ([2], True)]
+
+
 def test_default_roles_do_not_sum_the_processes_of_a_compared_query():
     def fetch_processes(data_labels, dy_labels, roles=None):
         new = hist.Hist.new.StrCat([], growth=True, name="process").Reg(1, 0, 1)
@@ -357,7 +369,6 @@ def test_background_with_an_unknown_suffix_is_not_data():
     assert [series["label"] for series in fetch_slice(histogram)[1]["series"] if series["is_data"]] == ["data_mu"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-varied_data_shown_under_other_variation.md")
 def test_varied_data_are_not_copied_in_a_histogram_beyond_the_bin_limit():
     regions, variations = list(map(str, range(200))), ["nominal", "up", "down"]
     histogram = hist.Hist.new.StrCat(["dy", "muons"]).StrCat(regions).StrCat(variations).Reg(1000, 0, 1).Double()

@@ -1,21 +1,22 @@
 """The part of one histogram that a plot shows: what the master slices, and what is left to do on the client."""
 
-import math
-from collections.abc import Sequence
+import itertools
+import operator
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import boost_histogram as bh
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.export.contents import lacks_variances
+from livehist.export.contents import OVERFLOW_LABEL, lacks_variances
 from livehist.model.client_messages import OutputSelection
 from livehist.model.variations import list_unshifted_categories
 from livehist.web.measured_data import DataClassifier
 from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
 
-MAX_SLICE_BIN_COUNT = 1_000_000
 KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents`.
 
 
@@ -37,12 +38,43 @@ class Contents(NamedTuple):
         return self._replace(values=values, errors=errors, is_absent=is_absent)
 
 
+class Totals(NamedTuple):
+    """The result of a `totals_selection`, from the same or a later view, in which the output has `description`."""
+
+    histogram: Any
+    description: Mapping[str, Any]
+
+    def map_filled_variations(
+        self, selection: OutputSelection, sample_axis: int | None, variation_axis: int
+    ) -> defaultdict[str, set[str]]:
+        """Return the filled categories of `variation_axis` by sample, which is "" without a `sample_axis`."""
+        indexes = [index for index, item in enumerate(selection.axes or ()) if item == "keep"]
+        categories = [[*(list_categories(self.description["axes"][index]) or ()), OVERFLOW_LABEL] for index in indexes]
+        cells, variations_by_sample = np.asarray(self.histogram.view(flow=True)), defaultdict(set)
+        for positions in np.argwhere(cells != np.zeros((), cells.dtype)):
+            labels: dict[int | None, str] = dict(
+                zip(indexes, map(operator.getitem, categories, positions), strict=True)
+            )
+            variations_by_sample[labels.get(sample_axis, "")].add(labels[variation_axis])
+        return variations_by_sample
+
+
+def _find_only_category(cells: NDArray[Any], categories: list[str], filled_labels: set[str]) -> int | None:
+    """Return the only bin that is filled in `cells` or among `filled_labels`, unless it is a shift."""
+    categories = [*categories, OVERFLOW_LABEL][: len(cells)]
+    is_filled = (cells != np.zeros((), cells.dtype)).reshape(len(cells), -1).any(axis=1)
+    labels = list(filled_labels.union(itertools.compress(categories, is_filled)))
+    is_single = len(labels) == 1 and labels[0] in categories
+    return categories.index(labels[0]) if is_single and list_unshifted_categories(labels) else None
+
+
 class MemberSelection:
     """`selection` is None if the member lacks a selected category, so that it contributes nothing.
 
     The master also keeps the data set axis, whose bins are scaled differently. For measured data, which have no
-    variations, it keeps the axis of a selected variation too, and if possible the regions, since only all of them show
-    whether the data are varied. Simulation always shows the selected category.
+    variations, it keeps the axis of a selected variation too. Only all regions together show whether the data are
+    varied, so `totals_selection` sums every axis but those of samples and variations. Simulation always shows the
+    selected category.
     """
 
     def __init__(self, plot: Plot, member: Member, roles: Sequence[AxisRole], classifier: DataClassifier) -> None:
@@ -53,7 +85,7 @@ class MemberSelection:
         self._series_index = roles.index("series") if "series" in roles else None
         series_axis = {} if self._series_index is None else member.description["axes"][self._series_index]
         self.has_overflow_series: bool = "categories" in series_axis and series_axis["overflow"]
-        samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
+        samples = self._samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
         self._classifier = classifier
         self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.dataset, label)]
         self._variation_indexes: list[int] = []
@@ -61,14 +93,16 @@ class MemberSelection:
         fetched_indexes = {*self._shown_indexes, *self._variation_indexes, plot.dataset_axis}
         if self._variation_indexes:
             fetched_indexes.add(plot.sample_axis)
-            unsummed_indexes = fetched_indexes | {index for index, role in enumerate(roles) if role != "sum"}
-            sizes = (axis["size"] for index, axis in enumerate(member.description["axes"]) if index in unsummed_indexes)
-            fetched_indexes = unsummed_indexes if math.prod(sizes) <= MAX_SLICE_BIN_COUNT else fetched_indexes
         self._fetched_indexes = [index for index in range(len(roles)) if index in fetched_indexes]
         axes: Any = tuple(
             "keep" if index in self._fetched_indexes else item for index, item in enumerate(self._reductions)
         )
         self.selection = None if None in self._reductions else OutputSelection(member.path, axes)
+        self.totals_selection = None
+        if self.selection and self._variation_indexes and any(isinstance(item, int) for item in axes):
+            kept_indexes = {*self._variation_indexes, plot.sample_axis}
+            axes = tuple("keep" if index in kept_indexes else "sum" for index in range(len(roles)))
+            self.totals_selection = OutputSelection(member.path, axes)
 
     def get_edges(self, histogram: Any, axis_index: int) -> list[float]:
         return list(map(float, np.nan_to_num(histogram.axes[self._fetched_indexes.index(axis_index)].edges)))
@@ -91,7 +125,7 @@ class MemberSelection:
         index_by_label = {label: index for index, label in enumerate(axis.categories)}
         return [index_by_label[label] for label in self._list_categories(axis_index)]
 
-    def compute_contents(self, histogram: Any) -> Contents:
+    def compute_contents(self, histogram: Any, totals: Totals | None) -> Contents:
         """Finish the selection of `histogram`, which the master sent."""
         shape = [self._plot.axes[index].size for index in self._shown_indexes]
         bins = list(map(self.map_bins, self._shown_indexes))
@@ -107,7 +141,7 @@ class MemberSelection:
             return contents
         has_errors = not lacks_variances(histogram)
         histogram = bh.Histogram(histogram)  # A `NamedHist` refuses axis indexes.
-        histogram, contents.is_nominal[category_bins] = self._substitute_nominal(histogram)
+        histogram, contents.is_nominal[category_bins] = self._substitute_nominal(histogram, totals)
         reductions = enumerate(self._reductions[index] for index in self._fetched_indexes)
         histogram = histogram[
             {position: sum if item == "sum" else item for position, item in reductions if item != "keep"}
@@ -138,24 +172,28 @@ class MemberSelection:
             return selected_bin or 0  # `_substitute_nominal` overwrites bin 0 if the category is absent.
         return selected_bin
 
-    def _substitute_nominal(self, histogram: Any) -> tuple[Any, Any]:
+    def _substitute_nominal(self, histogram: Any, totals: Totals | None) -> tuple[Any, Any]:
         """Copy the only category that measured data fill to the selected variation. Also return a flag per series."""
         sample_axis = self._plot.sample_axis
-        is_nominal = np.zeros(1 if sample_axis is None else len(self._list_categories(sample_axis)), bool)
+        is_nominal = np.zeros(len(self._samples), bool)
         for axis_index in self._variation_indexes:
             histogram, selected_bin = histogram.copy(), self._reductions[axis_index]
             has_category = Category(self._list_categories(axis_index)[selected_bin]) == self._roles[axis_index]
             categories = self._list_categories(axis_index)
-            shifted_bins = {index for index, label in enumerate(categories) if not list_unshifted_categories([label])}
+            variations_by_sample = defaultdict[str, set[str]](set)
+            if totals and self.totals_selection:
+                variations_by_sample = totals.map_filled_variations(self.totals_selection, sample_axis, axis_index)
             positions = [
                 -1 if index is None else self._fetched_indexes.index(index) for index in (sample_axis, axis_index)
             ]
             cells_by_sample = np.moveaxis(np.asarray(histogram.view(flow=True))[..., None], positions, (0, 1))
             for sample_bin, cells in enumerate(cells_by_sample):
-                filled_bins = np.flatnonzero((cells != np.zeros((), cells.dtype)).reshape(len(cells), -1).any(axis=1))
-                if sample_bin in self._data_bins and len(filled_bins) == 1 and filled_bins[0] not in shifted_bins:
-                    cells[selected_bin] = cells[filled_bins[0]]
-                    is_nominal[sample_bin] |= filled_bins[0] != selected_bin or not has_category
+                source_bin = None
+                if sample_bin in self._data_bins:
+                    source_bin = _find_only_category(cells, categories, variations_by_sample[self._samples[sample_bin]])
+                if source_bin is not None:
+                    cells[selected_bin] = cells[source_bin]
+                    is_nominal[sample_bin] |= source_bin != selected_bin or not has_category
                 elif not has_category:
                     cells[selected_bin] = 0
         return histogram, is_nominal if self._series_index == sample_axis else is_nominal.all()

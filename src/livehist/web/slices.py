@@ -1,8 +1,10 @@
 """Translates a card's request into selections for the master, and the selected outputs into the card's contents."""
 
+import functools
 import itertools
 import math
 import sys
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from typing import Any
 
@@ -15,8 +17,9 @@ from livehist.model.client_messages import OutputSelection
 from livehist.outputs.nodes.selection import to_path_key
 from livehist.web.plots import MAX_SERIES_COUNT, PlotCatalog
 from livehist.web.protocol import SliceRequest
-from livehist.web.selection import KEPT_ROLES, MAX_SLICE_BIN_COUNT, Contents, MemberSelection
+from livehist.web.selection import KEPT_ROLES, Contents, MemberSelection, Totals
 
+MAX_SLICE_BIN_COUNT = 1_000_000
 MAX_TABLE_NUMBER_COUNT = 10_000
 _NO_ENTRIES_MESSAGE = "This slice has no entries yet."
 
@@ -37,6 +40,13 @@ def flatten_outputs(outputs: Any, path: tuple[str | int, ...] = ()) -> OutputsBy
     return leaves
 
 
+def index_totals(outputs: Any, descriptions: Sequence[Mapping[str, Any]]) -> OutputsByPath:
+    """Return the `Totals` of `outputs`, which were fetched with `Slice.totals_selections`."""
+    histograms = flatten_outputs(outputs)
+    items = ((tuple(description["path"]), description) for description in descriptions)
+    return {path: Totals(histograms[path], description) for path, description in items if path in histograms}
+
+
 class Slice:
     """A request, resolved against the catalog of one view. `selections` are valid only for that view."""
 
@@ -55,6 +65,7 @@ class Slice:
             classifier = catalog.create_classifier(self._plot)
             self._parts = [MemberSelection(self._plot, member, request.roles, classifier) for member in self._members]
             self.selections = [part.selection for part in self._parts if part.selection is not None]
+        self.totals_selections = [part.totals_selection for part in self._parts if part.totals_selection is not None]
 
     def count_bins(self) -> int:
         """Each member has only its own series."""
@@ -65,11 +76,14 @@ class Slice:
             for axes in (member.description.get("axes", ()) for member in self._members)
         )
 
-    def build_message(self, outputs: OutputsByPath, scaled_outputs: OutputsByPath) -> dict[str, Any]:
+    def build_message(
+        self, outputs: OutputsByPath, scaled_outputs: OutputsByPath, totals: OutputsByPath
+    ) -> dict[str, Any]:
         """`scaled_outputs` has only the outputs that are scaled. A series or column of one also gets `scaled`."""
         if self._error:
             return {"request": self.request, "error": self._error}
-        build_contents = self._build_table if self._plot.kind == "number" else self._build_chart
+        build_chart = functools.partial(self._build_chart, totals=totals)
+        build_contents = self._build_table if self._plot.kind == "number" else build_chart
         message = build_contents(outputs)
         if all(selection.path in scaled_outputs for selection in self.selections) and "error" not in message:
             key = "columns" if self._plot.kind == "number" else "series"
@@ -116,7 +130,7 @@ class Slice:
         ]
         return {"rows": [str(row[-1]) if row else "output" for row in rows], "columns": columns}
 
-    def _build_chart(self, outputs: OutputsByPath) -> dict[str, Any]:
+    def _build_chart(self, outputs: OutputsByPath, totals: OutputsByPath) -> dict[str, Any]:
         if not self.selections:
             return {"error": _NO_ENTRIES_MESSAGE}
         axes = {role: self._plot.axes[index] for role, index in self._index_by_role.items()}
@@ -124,7 +138,9 @@ class Slice:
         for role, index in self._index_by_role.items():
             if axes[role].categories is None:
                 axes[role] = replace(axes[role], edges=first.get_edges(outputs[first.member.path], index))
-        contents = [part.compute_contents(outputs.get(part.member.path)) for part in self._parts]
+        contents = [
+            part.compute_contents(outputs.get(part.member.path), totals.get(part.member.path)) for part in self._parts
+        ]
         for dimension, role in enumerate(("x", "y"), start=1):
             if role in axes and (edges := axes[role].edges) and edges[0] > edges[-1]:  # Charts need ascending edges.
                 axes[role] = replace(axes[role], edges=edges[::-1])

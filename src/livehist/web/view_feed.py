@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import threading
 from typing import Any
 
@@ -13,7 +14,7 @@ from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
 from livehist.web.plots import Plot, PlotCatalog
 from livehist.web.protocol import Publish, SliceRequest, Subscribe
-from livehist.web.slices import Slice, flatten_outputs
+from livehist.web.slices import OutputsByPath, Slice, flatten_outputs, index_totals
 from livehist.web.summaries import RateEstimator, summarize_view
 
 MAX_VIEWER_COUNT = 4
@@ -99,7 +100,7 @@ class ViewFeed(Feed):
         """Fetch and publish a view. Repeat if the subscription or a growing axis invalidated the selections."""
         description, catalog = self._description, self._catalog
         while not self._closed.is_set():
-            selections = _list_selections(self._resolve_slices(catalog))
+            selections = _list_selections(requested_slices := self._resolve_slices(catalog))
             described = self._get_query().get_described_view(after_sequence, POLL_INTERVAL_SECONDS, selections)
             if described is None:
                 return
@@ -117,22 +118,29 @@ class ViewFeed(Feed):
                 )
             if view.status.is_final:
                 self._fetch_timeline(view.sequence)
+            totals = self._fetch_totals(totals_selections := _list_totals_selections(requested_slices))
             with self._lock:
                 slices = self._resolve_slices(catalog)
                 is_latest = self._view is None or view.sequence >= self._view.sequence
-                if is_latest and _list_selections(slices) == selections:
+                has_equal_selections = _list_selections(slices) == selections
+                if is_latest and has_equal_selections and _list_totals_selections(slices) == totals_selections:
                     if catalog is not self._catalog:
                         self._publish_message("catalog", catalog.build_message())
                         self._shown_plots.update(catalog.plots_by_id)
                     self._description, self._catalog = description, catalog
-                    self._publish_view(view, slices)
+                    self._publish_view(view, slices, totals)
                     return
+
+    def _fetch_totals(self, selections: list[OutputSelection]) -> OutputsByPath:
+        """A view holds one slice per output, so these need a request of their own."""
+        described = self._get_query().get_described_view(-1, math.inf, selections) if selections else None
+        return {} if described is None else index_totals(described.view.outputs, described.description)
 
     def _fetch_timeline(self, sequence: int) -> None:
         if sequence > self._timeline[0]:
             self._timeline = sequence, self._get_query().get_timeline()
 
-    def _publish_view(self, view: View, slices: list[Slice]) -> None:
+    def _publish_view(self, view: View, slices: list[Slice], totals: OutputsByPath) -> None:
         outputs = flatten_outputs(view.outputs)
         scaled = {
             path: item for path, item in flatten_outputs(view.scaled_outputs).items() if item is not outputs[path]
@@ -140,9 +148,13 @@ class ViewFeed(Feed):
         summary = summarize_view(view, self._rate_estimator.update_rate(view.info, self._timeline[1]))
         self._view, self._published_requests = view, {item.request for item in slices}
         self._publish_message(
-            "view", {"summary": summary, "slices": [item.build_message(outputs, scaled) for item in slices]}
+            "view", {"summary": summary, "slices": [item.build_message(outputs, scaled, totals) for item in slices]}
         )
 
 
 def _list_selections(slices: list[Slice]) -> list[OutputSelection]:
     return [selection for item in slices for selection in item.selections]
+
+
+def _list_totals_selections(slices: list[Slice]) -> list[OutputSelection]:
+    return [selection for item in slices for selection in item.totals_selections]
