@@ -9,6 +9,7 @@ import pytest
 import uhi.io.json
 import uhi.io.zip
 import uproot
+from msgspec.structs import replace
 from PIL import Image
 from pyroaring import BitMap
 
@@ -246,3 +247,25 @@ def test_sum_of_profiles_lacks_variances_only_if_one_has_weights(weight):
         first, second = (hist.Hist.new.Reg(1, 0, 1).Mean().fill(0.5, sample=1, weight=item) for item in (None, weight))
         total = create_partial(first + second).outputs.to_user()
     assert lacks_variances(total) == (weight == 2)
+
+
+def test_result_with_skipped_files_is_not_exported_as_complete(tmp_path):
+    view = create_view(lambda: {"count": 1}, Status.COMPLETE)
+    view.info = replace(view.info, skipped_files=["b.root is truncated"])
+    for name in ("a.root", "a.json"):
+        export_view(view, tmp_path / name)
+    with uproot.open(tmp_path / "a.root") as file:
+        summary = json.loads(file["livehist/summary"])
+        assert file["count"].title.endswith("[partial (files were skipped): 30 of 30 events]")
+    assert (summary["is_complete"], summary["skipped_files"]) == (False, ["b.root is truncated"])
+    metadata = json.loads((tmp_path / "a.json").read_text())["livehist/coverage"]["metadata"]
+    assert (metadata["livehist_is_complete"], metadata["skipped_files"]) == (False, '["b.root is truncated"]')
+
+
+@pytest.mark.filterwarnings("ignore:hadd cannot merge")
+@pytest.mark.parametrize("field", ["pos[1]", "pos[3]", "pt/mass", "pt:mass"])
+def test_nested_table_is_readable_with_any_field_name(tmp_path, field):
+    rows = Column(ak.Array({field: [1.5, 2.5]}))
+    export_view(create_view(lambda: {"signal": {"rows": rows}}), tmp_path / "a.root")
+    with uproot.open(tmp_path / "a.root") as file:
+        assert [column.tolist() for column in ak.unzip(file["signal/rows"].arrays())] == [[1.5, 2.5]]

@@ -41,8 +41,9 @@ _STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
 
 
 def is_complete(view: View) -> bool:
-    """Return whether `view` covers its whole data sets, which a query with an event limit or `sample` does not."""
-    return view.status == Status.COMPLETE and view.event_count == sum(view.dataset_sizes.values())
+    """Return whether `view` covers its whole data sets, without an event limit, `sample` or skipped files."""
+    covers_datasets = view.event_count == sum(view.dataset_sizes.values()) and not view.info.skipped_files
+    return view.status == Status.COMPLETE and covers_datasets
 
 
 def format_status(view: View) -> str:
@@ -53,6 +54,7 @@ def format_status(view: View) -> str:
         causes += [
             f"{name}={value}" for name in ("max_events", "fraction", "sample") if (value := getattr(options, name))
         ]
+    causes += ["files were skipped"] if view.info.skipped_files else []
     status = str(view.status) if is_complete(view) or view.status == Status.INCOMPLETE else "partial"
     if causes:
         status += f" ({', '.join(causes)})"

@@ -186,7 +186,8 @@ def write_root_file(view: View, path: Path) -> None:
             else:
                 file[name] = format_json(value)
         counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
-        file[f"{METADATA_DIRECTORY}/summary"] = format_json(summarize_view(view) | counts)
+        summary = summarize_view(view) | counts | {"skipped_files": view.info.skipped_files}
+        file[f"{METADATA_DIRECTORY}/summary"] = format_json(summary)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)
         _write_ranges(file, "missing", MissingRange._fields, view.missing)
     if copy_names := table_writer.copy_names:

@@ -97,7 +97,8 @@ def _encode_field_names(records: ak.Array) -> ak.Array:
 
 
 def _fits_tree(columns: Mapping[str, ak.Array]) -> bool:
-    return all(
+    """In a TTree, brackets declare an array's size, and a slash separates the parts of a path."""
+    return not re.search(r"[\[/]", "".join(columns)) and all(
         _is_branch_type(column.type.content) and (column.ndim == 1 or f"n{field}" not in columns)  # A counter.
         for field, column in columns.items()
     )

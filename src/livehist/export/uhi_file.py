@@ -49,6 +49,7 @@ def _serialize_view(view: View) -> dict[str, Any]:
     coverage = build_category_histogram({name: counts[0] for name, counts in view.event_counts_by_dataset.items()})
     coverage.coverage = [event_range._asdict() for event_range in view.coverage]
     coverage.missing = [event_range._asdict() for event_range in view.missing]
+    coverage.skipped_files = view.info.skipped_files
     coverage.other_outputs = {name: value for name, value in outputs.items() if name not in histograms}
     histograms[f"{METADATA_DIRECTORY}/coverage"] = coverage
     summary = {f"livehist_{key}": item for key, item in summarize_view(view).items()}

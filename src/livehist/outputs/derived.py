@@ -1,5 +1,6 @@
 """The outputs that become files at the sites, or selections for later queries."""
 
+import copy
 from collections.abc import Mapping
 from typing import Any
 
@@ -21,7 +22,18 @@ def _convert_records(records: Any) -> Any:
     array = ak.Array(array) if isinstance(array, dict | np.ndarray) and len(array) else array
     if not isinstance(array, ak.Array) or not array.fields:
         raise InvalidRequestError(f"records must be an array with fields or a dict of columns, not {records!r:.200}")
-    return array
+    return ak.Array(_copy_layout(array.layout), behavior=array.behavior, attrs=array.attrs)
+
+
+def _copy_layout(layout: Any) -> Any:
+    """The analysis may change its arrays before it returns. The branches of the events stay unread until then."""
+    from livehist.events.lazy_record import LazyRecord
+
+    if not isinstance(layout, LazyRecord):
+        return copy.deepcopy(layout)
+    fields = layout.lazy_fields
+    copies = {name: _copy_layout(fields.get_field(name)) for name in fields.names if name in fields.assigned_names}
+    return type(layout)(fields.add_fields(copies), layout.parameters) if copies else layout
 
 
 class Rows:
@@ -80,6 +92,6 @@ class EntryList:
         import awkward as ak
 
         array = ak.Array(mask)
-        self.mask: NDArray[Any] = ak.to_numpy(ak.fill_none(array, False)) if array.ndim == 1 else np.empty(0)
+        self.mask: NDArray[Any] = ak.to_numpy(ak.fill_none(array, False)).copy() if array.ndim == 1 else np.empty(0)
         if self.mask.dtype != bool:
             raise InvalidRequestError(f"mask must have one boolean per event, not the type {array.type!s:.200}")

@@ -1,0 +1,8 @@
+# Skims, friends and entry lists saw later assignments
+
+- **Found by:** an independent model that tested the clients, connectors and derived data.
+- **Symptom:** In a loop over variations, every `Snapshot` of `selected` got the last `selected["weight"]`.
+- **Cause:** These outputs kept the caller's array, and the executor read it after the analysis had returned.
+- **Fix:** They copy it at once. The branches of the events are not copied, so they are still read only when written.
+- **Cost:** The computed columns are held twice until the analysis returns.
+- **Test:** `test_later_changes_do_not_reach_derived_outputs`.

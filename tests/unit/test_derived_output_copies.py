@@ -1,0 +1,35 @@
+"""A skim, friend or entry list has the values that it was given, whatever the analysis changes afterwards."""
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+from coffea.nanoevents import BaseSchema
+
+import livehist
+from livehist.coffea import ProcessorAnalysis
+from tests.cluster.test_catalog import write_events
+
+
+def create_outputs(events):
+    selected, weights, mask = events[events.x > 0], np.ones(len(events)), np.ones(len(events), bool)
+    selected["weight"] = weights
+    records = ak.Array({"weight": weights})
+    outputs = {
+        "selected": livehist.Snapshot(selected, "selected"),
+        "columns": livehist.Snapshot({"weight": weights}, "columns"),
+        "friend": livehist.Friend(records, "friend"),
+        "entries": livehist.EntryList(mask),
+    }
+    weights *= 2
+    mask[0] = False
+    selected["weight"] = records["weight"] = 3.0
+    return outputs
+
+
+@pytest.mark.parametrize("analysis", [create_outputs, ProcessorAnalysis(create_outputs, BaseSchema)])
+def test_later_changes_do_not_reach_derived_outputs(tmp_path, analysis):
+    path, directory = write_events(tmp_path / "a.root", [1, 2]), tmp_path / "derived"
+    assert len(livehist.run_local(analysis, path, derived_directory=directory).outputs["entries"]) == 2
+    weights = [uproot.open(path)["Events"].arrays().weight.tolist() for path in directory.rglob("*.root")]
+    assert weights == [[1, 1]] * 3
