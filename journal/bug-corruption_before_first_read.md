@@ -11,8 +11,16 @@
 - **No fix exists** without any earlier checksum. The corrupt file is a valid file with other values, from which ROOT reads those too.
 - **Rejected:** Hashing in `submit`. The hash would confirm whatever the query is about to read, so it protects only
   later queries, which is what a registration is for. It would read every branch of every file before the first view.
-- **Not tried:** A second model objected that servers often store a checksum of the whole file, such as XRootD's adler32
-  or HTTP's `Digest`, which livehist never requests. Comparing it during a registration would find earlier corruption
-  on such servers. It cannot help a query that reads only some branches, and a server without a stored value computes
-  one from the corrupt file, with a further full read.
+- **Tried:** A second model objected that servers often store a checksum of the whole file. On XRootD 5.5.3, the default
+  configuration refuses the query. With `xrootd.chksum adler32`, and equal sizes and modification times:
+
+  | File | The server's checksum |
+  | --- | --- |
+  | Corrupt before anyone asked | Matches, since the server computes it then, with a further full read |
+  | Corrupt after it was stored | Differs |
+  | Validly rewritten after it was stored | Differs too |
+
+  The answer does not say when it was computed. So a match proves nothing, and a refusal on a difference would reject
+  an intact file that `cp -p` has overwritten, which a refresh must accept. HTTP's `Digest` has no date either. A query that
+  reads only some branches could not compare it at all.
 - **Test:** `test_corruption_of_an_unhashed_file_is_detected`, which is expected to fail
