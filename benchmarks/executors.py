@@ -19,6 +19,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
+from livehist.system.hash_secret import get_hash_secret
 from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
 from livehist.worker.executors import templates
 from livehist.worker.executors.pool import ExecutorPool
@@ -38,6 +39,7 @@ class Node:
         self.pool = ExecutorPool(
             self.fetch_artifacts,
             node_name="node",
+            template_hash_secret=get_hash_secret(),
             slot_count=1,
             storage_roots=[root],
             network=None,

@@ -5,6 +5,7 @@ import secrets
 
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
+from livehist.system.hash_secret import get_hash_secret
 from livehist.worker.executors.pool import ExecutorPool
 
 _artifacts = {}
@@ -26,6 +27,7 @@ async def start_pool(scratch_directory, roots, network=None, column_cache=None):
     pool = ExecutorPool(
         _fetch_artifacts,
         node_name="node",
+        template_hash_secret=get_hash_secret(),
         slot_count=1,
         storage_roots=roots,
         network=network,

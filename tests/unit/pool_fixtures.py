@@ -18,6 +18,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
+from livehist.system.hash_secret import get_hash_secret
 from livehist.transport.interface import Request, Response
 from livehist.worker.executors.pool import ExecutorPool
 
@@ -59,6 +60,7 @@ class Node:
         self.pool = ExecutorPool(
             self.fetch_artifacts,
             node_name="node",
+            template_hash_secret=get_hash_secret(),
             slot_count=1,
             storage_roots=[root],
             network=self.network,

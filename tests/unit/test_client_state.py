@@ -83,8 +83,8 @@ def test_count_of_a_trial_call_in_a_context_variable_is_refused(project):
 
 def test_changed_cached_array_is_not_separated_from_its_view(project):
     source = "load = functools.cache(lambda: [table := numpy.zeros(300_000), table[:2]])"
-    with pytest.raises(QueryFailedError, match="cache_clear"):
-        run_with_change(project, source, "numpy.shares_memory(*load())", "load()[1][0] = 1")
+    outputs = run_with_change(project, source, "numpy.shares_memory(*load()) * load()[0][0]", "load()[1][0] = 1")
+    assert outputs == ([1] * 3, [1] * 3)
 
 
 @pytest.mark.parametrize("sentinel", ["object()", "Level()"])
@@ -144,11 +144,38 @@ def test_temporary_path_of_a_module_is_that_of_the_worker(project, monkeypatch, 
     assert run_with_change(project, source, f"{path}.write_text('abc')", "") == ([3] * 3, [3] * 3)
 
 
-def test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_refused(project, monkeypatch):
+def test_import_may_write_a_temporary_file_that_differs_each_time(project, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(project.directory))
+    analysis = project.load_module("""
+        import numpy, pathlib, tempfile, uproot
+        PATH = pathlib.Path(tempfile.mkdtemp(), "weights.root")
+        with uproot.recreate(PATH) as file: file["weights"] = numpy.histogram([1.0, 2.0])
+        PATH.with_name("path.txt").write_text(str(PATH))
+        def process(events): return uproot.open(PATH.with_name("path.txt").read_text())["weights"].values().sum()
+    """)
+    assert project.compute_outputs(analysis) == 6
+
+
+def test_temporary_file_that_the_import_keeps_open_is_not_overwritten(project, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(project.directory))
+    analysis = project.load_module("""
+        import os, pathlib, tempfile
+        PATH = pathlib.Path(tempfile.mkdtemp(), "log.txt")
+        PATH.write_bytes(os.urandom(16))
+        os.open(PATH, os.O_RDONLY)
+        def process(events): return int(PATH.exists())
+    """)
+    with pytest.raises(QueryFailedError, match=r"temporary file in analysis\.PATH"):
+        project.compute_outputs(analysis)
+
+
+def test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_shipped_or_refused(project, monkeypatch):
     monkeypatch.setattr("tempfile.tempdir", str(project.directory))
     source = "PATH = pathlib.Path(tempfile.mkdtemp(), 'scale.txt')\nPATH.write_text('1')"
     assert run_with_change(project, source, "PATH.read_text()", "") == (["1"] * 3, ["1"] * 3)
     sys.modules["analysis"].PATH.write_text("2")
+    assert project.compute_outputs(sys.modules["analysis"].process) == ["2"] * 3
+    sys.modules["analysis"].PATH.with_name("other.txt").write_text("2")
     with pytest.raises(InvalidRequestError, match=r"analysis\.PATH has the temporary path"):
         build_bundle(sys.modules["analysis"].process)
 

@@ -6,6 +6,7 @@ import awkward as ak
 import pytest
 
 from livehist.errors import QueryFailedError
+from livehist.shipping.bundle import build_bundle
 from livehist.shipping.cache_entries import list_cache_entries
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -210,13 +211,37 @@ def test_cached_random_numbers_of_one_object_do_not_depend_on_the_calls_of_anoth
     assert len(outputs["first"]) == len(outputs["second"]) == len(outputs["first"] - outputs["second"]) == 1
 
 
-def test_change_to_a_cached_table_that_is_too_large_to_send_is_refused(project):
+def test_change_to_a_large_cached_table_is_shipped_or_refused(project, monkeypatch):
     source = "load = functools.cache(lambda: numpy.sqrt(numpy.arange(1, 300_000)))\ndef process(_): return load()[0]"
     analysis = project.load_module(PRELUDE + source)
     assert 3 * analysis(None) == project.compute_outputs(analysis)
+    assert sum(map(len, build_bundle(analysis)[1].values())) < 1 << 20
     analysis.__globals__["load"]()[0] = 2
+    assert project.compute_outputs(analysis) == 6
+    monkeypatch.setattr("livehist.shipping.client_caches._MAX_CHANGED_BYTES", 2 << 20)
     with pytest.raises(QueryFailedError, match="cache_clear"):
         project.compute_outputs(analysis)
+
+
+def test_change_to_a_large_cached_object_of_a_library_is_shipped(project):
+    pytest.importorskip("scipy")
+    analysis = project.load_module("""
+        import functools, numpy, scipy.interpolate
+        load = functools.cache(lambda: scipy.interpolate.interp1d(*numpy.random.default_rng(1).random((2, 200_000))))
+        def process(events): return [load().bounds_error]
+    """)
+    analysis.__globals__["load"]().bounds_error = False
+    assert project.compute_outputs(analysis) == [False] * 3
+
+
+def test_trial_call_may_have_filled_a_large_cached_buffer(project):
+    analysis = project.load_module("""
+        import functools, numpy
+        get_buffer = functools.cache(lambda: numpy.zeros(300_000))
+        def process(events): return len(numpy.sqrt(numpy.asarray(events["x"]), out=get_buffer()[: len(events["x"])]))
+    """)
+    analysis({"x": range(300_000)})
+    assert project.compute_outputs(analysis) == 30
 
 
 def test_large_cached_object_that_the_client_has_used_is_loaded_once_and_gets_its_changes(project, capsys):

@@ -1,4 +1,4 @@
-"""An analysis whose modules depend on the order of sets, or on `hash`, runs with the hash secret of its client."""
+"""An analysis runs with the hash secret of its client."""
 
 import contextlib
 import os
@@ -6,12 +6,10 @@ import subprocess
 import sys
 
 import pytest
-from msgspec.structs import replace
 
 import livehist
 from livehist.errors import LivehistError, QueryFailedError
 from livehist.local import run
-from livehist.shipping.bundle import build_bundle
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
 from tests.unit.execution_fixtures import create_project  # noqa: F401
@@ -20,9 +18,10 @@ requires_random_secret = pytest.mark.skipif(not any(get_hash_secret()), reason="
 HEADER = "import enum, functools, hist, numpy\nLETTERS = 'abcdefghijklmnopqrstuvwxyz'\n"
 
 
-def compute_seed_zero_hash():
-    command = [sys.executable, "-c", "print(hash('a'))"]
-    return int(subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": "0"}, timeout=60))
+@pytest.fixture(name="forbid_ptrace")
+def replace_probe(monkeypatch):
+    """Queries then get the hash seed 0, as in a cluster with a worker that forbids ptrace."""
+    monkeypatch.setattr("livehist.local.run.can_set_hash_secret", lambda: False)
 
 
 @pytest.mark.parametrize("is_confined", [False, True])
@@ -95,19 +94,11 @@ def test_set_that_chunks_modify_starts_each_with_its_imported_order(project, run
     assert project.compute_outputs(analysis) == [True] * 3
 
 
-@pytest.mark.parametrize("use", ["'a' in NAMES", "len(NAMES)", "sorted(NAMES)"])
-def test_set_whose_order_is_not_used_leaves_the_seed_zero(project, use):
-    analysis = project.load_module(f"NAMES = set('abc')\ndef process(events): return {{({use}) and hash('a')}}")
-    assert project.compute_outputs(analysis) == {compute_seed_zero_hash()}
-
-
-def test_value_that_only_differs_between_machines_leaves_the_seed_zero(project):
-    """A worker on which it equals the client's keeps that seed, and all chunks of a query must agree."""
-    source = (
-        "import sys\nIS_EXECUTOR = 'livehist.executor.__main__' in str(vars(sys.modules['__main__']).get('__spec__'))\n"
-    )
-    analysis = project.load_module(source + "def process(events): return {(IS_EXECUTOR, hash('a'))}")
-    assert project.compute_outputs(analysis) == {(False, compute_seed_zero_hash())}
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize("expression", ["set(LETTERS)", "[hash('a')]", "dict.fromkeys(LETTERS).keys() - ['a']"])
+def test_value_that_only_a_function_computes_equals_that_of_the_client(project, load, expression):
+    analysis = getattr(project, load)(f"{HEADER}def process(events): return list({expression})")
+    assert project.compute_outputs(analysis) == analysis(None) * 3
 
 
 def test_chunks_that_do_not_call_a_cached_function_agree_with_those_that_do(project):
@@ -120,14 +111,39 @@ def test_chunks_that_do_not_call_a_cached_function_agree_with_those_that_do(proj
     assert project.compute_outputs(analysis) == {hash("a")}
 
 
+@pytest.mark.parametrize("load", ["load_cell", "load_module"])
+@pytest.mark.parametrize(
+    ("statements", "expression"),
+    [
+        ("NAMES = set(LETTERS)", "list(NAMES)"),
+        ("NAMES = frozenset(LETTERS); ALIAS = [NAMES]", "list(NAMES), ALIAS[0] is NAMES"),
+        ("CONFIG = {'mu': (1, set(LETTERS))}", "list(CONFIG['mu'][1])"),
+        ("class Options: names = set(LETTERS)", "list(Options.names)"),
+        ("class Options: __slots__ = 'names'\nOPTIONS = Options(); OPTIONS.names = set(LETTERS)", "[*OPTIONS.names]"),
+        ("import types; OPTIONS = types.SimpleNamespace(names=set(LETTERS))", "list(OPTIONS.names)"),
+        ("def list_names(names=set(LETTERS)): return list(names)", "list_names()"),
+        ("list_names = (lambda names: lambda: list(names))(set(LETTERS))", "list_names()"),
+        ("NAMES = list(set(LETTERS))", "NAMES"),
+        ("import sys; MAIN = str(sys.modules['__main__'].__spec__)", "len(MAIN)"),
+        ("", "sorted(set(LETTERS))"),
+    ],
+)
+def test_variables_equal_those_of_the_client_without_ptrace(project, forbid_ptrace, load, statements, expression):
+    analysis = getattr(project, load)(f"{HEADER}{statements}\ndef process(events): return [repr(({expression}))]")
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
 @requires_random_secret
-def test_worker_that_cannot_set_the_secret_refuses(project, monkeypatch):
-    analysis = project.load_module(f"{HEADER}NAMES = list(set(LETTERS))\ndef process(events): return NAMES")
-    code, artifacts = build_bundle(analysis)
-    bundle = replace(code, hash_secret=b"\1" * HASH_SECRET_BYTES), artifacts
-    monkeypatch.setattr("livehist.local.run.build_bundle", lambda *_: bundle)
-    monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: [])
-    with pytest.raises(QueryFailedError, match=r"analysis\.NAMES may depend.*PYTHONHASHSEED=0"):
+@pytest.mark.parametrize(
+    ("statements", "expression"),
+    [
+        ("CODES = list(map(ord, set(LETTERS)))", "dict(zip(set(LETTERS), CODES))"),
+        ("CODES = numpy.outer([ord(name) for name in set(LETTERS)], numpy.ones(9000))", "CODES[0, 0]"),
+    ],
+)
+def test_two_orders_are_not_combined_without_ptrace(project, forbid_ptrace, statements, expression):
+    analysis = project.load_module(f"{HEADER}{statements}\ndef process(events): return {expression}")
+    with pytest.raises(QueryFailedError, match=r"analysis\.CODES has another value.*PYTHONHASHSEED=0"):
         project.compute_outputs(analysis)
 
 
@@ -144,6 +160,7 @@ def test_library_template_counts_toward_the_memory_of_its_environment(project, m
 
 
 def test_template_that_failed_to_start_is_started_again_at_once(project, monkeypatch):
+    run._get_local_pool(os.getpid())
     arguments = iter([["-c", "raise SystemExit(1)"], build_interpreter_arguments(secret := b"\4" * HASH_SECRET_BYTES)])
     monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: secret)
     monkeypatch.setattr("livehist.worker.executors.templates.build_interpreter_arguments", lambda _: next(arguments))

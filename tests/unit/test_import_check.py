@@ -449,9 +449,8 @@ def test_change_of_the_installation_in_a_path_is_shipped(project):
     assert project.compute_outputs(analysis) == {"/second/site-packages/table"}
 
 
-def test_change_to_a_typed_list_is_refused(project):
+def test_change_to_a_typed_list_is_shipped(project):
     analysis = project.load_module("import numba\nSCALES = numba.typed.List([1])\ndef process(_): return SCALES[0]")
     assert project.compute_outputs(analysis) == 3
     analysis.__globals__["SCALES"][0] = 2
-    with pytest.raises(InvalidRequestError, match="SCALES differs"):
-        build_bundle(analysis)
+    assert project.compute_outputs(analysis) == 6

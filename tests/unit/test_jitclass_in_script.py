@@ -1,22 +1,43 @@
-"""A `jitclass` that no module defines."""
+"""A `jitclass` that the pickled analysis refers to."""
 
 import pytest
-import uproot
+
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+CLASSES = """
+import numba
 from numba.experimental import jitclass
+SCALE = 2
 
-import livehist
-from livehist.errors import QueryFailedError
+@jitclass
+class Vector:
+    x: float
+    def __init__(self, x): self.x = x
+    def scale(self): return Vector(self.x * SCALE)
+    @property
+    def square(self): return self.x ** 2
+    @staticmethod
+    def get_size(): return 1
+
+@jitclass([("vector", Vector.class_type.instance_type), ("__count", numba.int64)])
+class Particle:
+    def __init__(self, vector): self.vector, self.__count = vector, 3
+    def get_sum(self): return self.vector.x * self.__count
+"""
+ANALYSIS = """
+compute_square = numba.njit(lambda x: Vector(x).scale().square)
+def process(events):
+    return [compute_square(3.0), Particle(Vector(2.0).scale()).get_sum(), Vector.get_size()]
+"""
 
 
-@pytest.mark.xfail(strict=True, raises=QueryFailedError, reason="cloudpickle cannot rebuild numba's metaclass")
-def test_analysis_can_use_a_jitclass_that_is_shipped_by_value(tmp_path):
-    @jitclass
-    class Counter:
-        count: int
+def test_analysis_can_use_a_jitclass_that_is_shipped_by_value(project):
+    assert project.compute_outputs(project.load_cell(CLASSES + ANALYSIS)) == [36, 12, 1] * 3
 
-        def __init__(self):
-            self.count = 3
 
-    with uproot.recreate(tmp_path / "a.root") as file:
-        file.mktree("Events", {"x": "f8"}).extend({"x": [1.0]})
-    assert livehist.run_local(lambda _: Counter().count, tmp_path / "a.root").outputs == 3
+@pytest.mark.parametrize("scale", [2, 1])
+def test_jitclass_that_a_cell_imports_is_that_of_its_module(project, scale):
+    project.load_module(f"{CLASSES}\ndef process(value): return isinstance(value, Vector)").__globals__["SCALE"] = scale
+    source = "from analysis import Vector, process as is_vector\n"
+    source += "def process(events): return [is_vector(Vector(1.0)), Vector(1.0).scale().x]"
+    assert project.compute_outputs(project.load_cell(source)) == [True, scale] * 3

@@ -9,6 +9,7 @@ import pytest
 
 from livehist.errors import LivehistError, QueryFailedError
 from livehist.model.ordered_sets import build_ordered_set
+from livehist.shipping.pickling import AnalysisPickler
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 SETS = [
@@ -153,6 +154,55 @@ def test_member_of_a_set_may_refer_to_that_set(project):
         def process(events): return [len(USED), *(item.is_used() for item in Flag)]
     """)
     assert project.compute_outputs(analysis) == [2, True, True, False] * 3
+
+
+@pytest.mark.parametrize("set_type", ["set", "frozenset"])
+@pytest.mark.parametrize("decorator", ["dataclasses.dataclass(frozen=True)", "dataclasses.dataclass(eq=False)"])
+@pytest.mark.parametrize("first_name", ["Trigger", "TRIGGERS", "WEIGHTS"])
+def test_set_whose_members_refer_to_it_has_the_order_and_members_of_the_client(
+    project, set_type, decorator, first_name
+):
+    analysis = project.load_cell(f"""
+        import dataclasses
+        @{decorator}
+        class Trigger:
+            name: str
+            def is_used(self): return self in TRIGGERS
+        TRIGGERS = {set_type}(Trigger(name) for name in "abcdefghijklmnopqrstuvwxyz")
+        WEIGHTS, Trigger.holder = list(TRIGGERS), (TRIGGERS,)
+        def process(events, first={first_name}):
+            names = "".join(item.name for item in TRIGGERS)
+            return [names, all(map(Trigger.is_used, WEIGHTS)), Trigger.holder[0] is TRIGGERS]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.parametrize("base", ["set", "frozenset"])
+@pytest.mark.parametrize("members", [*SETS[2:], "[Tag(name) for name in 'abcdefghijklmnopqrstuvwxyz']"])
+def test_subclass_of_set_has_the_order_of_the_client(project, base, members):
+    analysis = project.load_cell(f"""
+        class Tag:
+            def __init__(self, name): self.name = name
+            def __repr__(self): return self.name
+        class Names({base}): pass
+        NAMES = Names({members})
+        NAMES.label = "names"
+        def process(events): return [repr(list(NAMES)), type(NAMES) is Names, NAMES.label, list(Names([1]))[0]]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+def test_members_that_sets_share_are_pickled_once():
+    class Table:
+        reduction_count = 0
+
+        def __reduce__(self):
+            Table.reduction_count += 1
+            return list, ()
+
+    table = Table()
+    AnalysisPickler().dump_bytes([{table, index} for index in range(100)])
+    assert Table.reduction_count == 1
 
 
 def test_small_set_of_strings_is_a_plain_set_and_its_differences_have_the_order_of_the_client(project):

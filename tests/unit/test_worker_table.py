@@ -1,5 +1,7 @@
 """The nodes that the leader counts as draining."""
 
+import asyncio
+import contextlib
 from types import SimpleNamespace
 
 from livehist.master.workers import WorkerTable
@@ -24,3 +26,23 @@ async def test_restarted_worker_can_take_the_files_of_the_next_drain_at_once():
     assert await table.drain_node("a")
     site.capacity = Capacity("site", {"a": 1, "b": 0}, {}, incarnations_by_worker={"a": "2", "b": "1"})
     assert await table.drain_node("b")
+
+
+@run_with_virtual_clock
+async def test_next_leader_knows_of_a_worker_without_ptrace_before_it_attaches():
+    async def commit(values):
+        stored.update(values)
+
+    async def get_prefix(prefix):
+        return {key: value for key, value in stored.items() if key.startswith(prefix)}
+
+    stored, site = {}, SimpleNamespace(name="site")
+    site.capacity = Capacity("site", {"a": 1}, {}, incarnations_by_worker={"a": "1"}, workers_without_ptrace=["a"])
+    store, derived = SimpleNamespace(commit=commit, get_prefix=get_prefix), SimpleNamespace(set_draining_nodes=len)
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(WorkerTable(store, None, {"site": site}, derived).run(), 5)
+    table = WorkerTable(store, None, sites := {}, derived)
+    await table.load()
+    assert table.has_worker_without_ptrace()
+    site.capacity.workers_without_ptrace, sites["site"] = [], site
+    assert not table.has_worker_without_ptrace()

@@ -1,5 +1,6 @@
 """Builds the server of each role, with its stores and subprocesses, from a node's configuration."""
 
+import logging
 import os
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack
@@ -29,6 +30,7 @@ from livehist.system.access_rules import list_credential_paths
 from livehist.system.cpu_slowdown import CpuSlowdown
 from livehist.system.disk_reserve import check_ballast, maintain_ballast
 from livehist.system.disk_watchdog import DiskWatchdog
+from livehist.system.hash_secret import can_set_hash_secret
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.replication import Replicator
@@ -37,6 +39,8 @@ from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.root_directory import RootDirectory
 from livehist.worker.server import WorkerServer
+
+logger = logging.getLogger(__name__)
 
 
 class Assembly(NamedTuple):
@@ -109,6 +113,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     environment_directory.mkdir(exist_ok=True)  # Only an existing directory can be hidden from executors.
     file_service = _create_file_service(config, store.root, resources, column_cache)
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
+    if forbids_ptrace := not can_set_hash_secret():
+        logger.warning("this worker forbids ptrace: all queries of the cluster order sets as with PYTHONHASHSEED=0")
 
     def create_executors(fetch_artifacts: FetchArtifacts) -> ExecutorPool:
         pool = ExecutorPool(
@@ -133,6 +139,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             request_index=file_service.index_requests.request_index,
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
+            template_hash_secret=b"" if forbids_ptrace else bytes.fromhex(config.template_hash_secret),
             account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
             node_memory_limit_bytes=config.memory_limit_bytes,
@@ -159,6 +166,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
         identity_file=IdentityFile(Path(config.state_directory)),
+        forbids_ptrace=forbids_ptrace,
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
     )

@@ -190,6 +190,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     environment_cache_bytes: PositiveInt = DEFAULT_ENVIRONMENT_CACHE_BYTES
     execution_log: str | None = None
     preload_coffea: bool = True
+    template_hash_secret: Annotated[str, Meta(pattern="^([0-9a-f]{48})?$")] = ""
     readable_paths: list[str] = []
 
     def __post_init__(self) -> None:

@@ -21,6 +21,7 @@ from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
 from livehist.model.files import StorageRoot
+from livehist.system.hash_secret import get_hash_secret
 from livehist.transport.addresses import join_address, split_address
 
 
@@ -90,6 +91,7 @@ class LocalPlanner:
             # It saves a first coffea query up to 6 s, but costs each worker that CPU time at its start. Turn it on for
             # a cluster that runs for long. See journal/library-templates.md.
             preload_coffea=False,
+            template_hash_secret=get_hash_secret().hex(),  # This process is the usual client.
             execution_log=str(execution_log_directory / f"{name}.jsonl") if execution_log_directory else None,
             hidden_paths=self._hidden_paths,
         )

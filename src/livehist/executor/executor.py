@@ -23,7 +23,6 @@ from livehist.executor import failures
 from livehist.executor.derived_outputs import DerivedOutputs
 from livehist.executor.environment import set_analysis_variables
 from livehist.executor.global_generators import compute_seed
-from livehist.executor.import_check import HashSecretCheck
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.prefilled_state import PrefilledStateGuard
@@ -108,9 +107,8 @@ class Executor:
         set_analysis_variables(environment)
         work_path = Path(assignment.scratch_directory, "work")
         self._working_directory = WorkingDirectory(work_path, self._files_directory, environment)
-        secret_check = HashSecretCheck(assignment.hash_secret, assignment.hash_request, status)
         self._loader = AnalysisLoader(
-            code_directory, environment, self._working_directory, library_objects, secret_check
+            code_directory, environment, self._working_directory, library_objects, assignment.has_client_secret
         )
         self._input_guard = self._loader.input_guard
         self._state_guard = PrefilledStateGuard(self._loader)

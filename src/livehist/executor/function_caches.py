@@ -300,7 +300,7 @@ class FunctionCaches:
             has_equal_sentinels and expected.summary is not None and check.has_summary(result, expected.summary)
         )
         if not has_summary:
-            check.require_hash_secret(f"the cached result of {_get_name(function)}")
+            check.check_hash_independence(f"the cached result of {_get_name(function)}")
         if expected.values:
             if expected.digest:  # The merged result is part of the initial state from now on.
                 values = (self._merge_result(function, result, expected.values[0], has_equal_sentinels),)

@@ -1,8 +1,7 @@
 """An executor's import of the shipped modules, and its comparison with the client's.
 
-Only here do the hash secret, the installed packages and the files at absolute paths show their effects. If a variable
-differs, the import is repeated in an executor with the client's hash secret. One that still differs gets the client's
-value. The analysis is refused if it, or what the import derived from it, cannot.
+Only here do the installed packages and the files at absolute paths show their effects. A variable that differs gets
+the client's value. The analysis is refused if it, or what the import derived from it, cannot.
 """
 
 import enum
@@ -11,43 +10,32 @@ import os
 import sys
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.frozen_values import compute_current_keys
-from livehist.executor.protocol import HashRequest, HashStage, SharedStatus
 from livehist.executor.value_merging import ValueMerger, list_links
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.shipping.aliases import SCALAR_TYPES
-from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
+from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import get_package_version, list_package_names
 from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.sentinels import find_sentinels
-from livehist.shipping.value_digests import compute_digest, compute_structure_digest
+from livehist.shipping.temporary_files import write_changed_files
+from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
-from livehist.system.hash_secret import get_hash_secret
 
 _MISSING = object()
-
-
-class HashSecretCheck(NamedTuple):
-    """`client_secret` is empty in queries that an earlier version has stored."""
-
-    client_secret: bytes
-    request: HashRequest
-    status: SharedStatus
-
-    @property
-    def has_other_secret(self) -> bool:
-        return self.request.stage is not HashStage.INDEPENDENT and self.client_secret not in (b"", get_hash_secret())
-
-    def request_next_stage(self, import_digest: int = 0) -> None:
-        self.status.import_digest, self.status.needs_next_hash_stage = import_digest, True
+_PTRACE_ADVICE = (
+    "and may depend on the order of a set or on hash(). Those differ from the client's, since a worker of this cluster "
+    "forbids ptrace. Start the client with PYTHONHASHSEED=0; or replace sets by sorted lists, and compute values that "
+    "describe the machine inside a function."
+)
 
 
 class ImportCheck:
@@ -61,9 +49,9 @@ class ImportCheck:
         artifact: AnalysisArtifact,
         directories: Collection[Path],
         guard: WithheldInputGuard,
-        secret_check: HashSecretCheck,
+        has_client_secret: bool,
     ) -> None:
-        self._secret_check, self._is_dependence_checked = secret_check, False
+        self._has_other_secret = not has_client_secret and artifact.format_version >= FIRST_ORDERED_FORMAT_VERSION
         self._expected, self._constants, self._guard = artifact.expected_import, artifact.assigned_constants, guard
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []
@@ -95,21 +83,16 @@ class ImportCheck:
         for name in other_names if module_names else ():  # A module may have assigned its own value to a package.
             assign_constants(name, self._constants[name])
         self._check_variables()
+        for module_name, path, contents in self._expected.temporary_files:
+            variable = Variable(module_name, path)
+            if module_name in sys.modules and not write_changed_files(variable.get_value(), contents):
+                raise self.build_refusal(f"the temporary file in {variable}", "close it, or write it in a function")
         self._guard.withhold_defaults(map(os.fsdecode, self._expected.defaulted_names))
 
-    def require_hash_secret(self, subject: str, is_in_import: bool = False) -> None:
-        """End the run unless this process has the client's hash secret, on which `subject` may depend.
-
-        The daemon repeats the run with that secret, so the refusal reaches the user only if the kernel prevents that.
-        """
-        if self._secret_check.has_other_secret:
-            if self._secret_check.request.stage is HashStage.UNKNOWN:
-                self._secret_check.request_next_stage(self._compute_import_digest() if is_in_import else 0)
-            self._guard.refuse_analysis(
-                f"{subject} may depend on the order of a set or on hash(), and this worker needs ptrace to reproduce "
-                "those of the client. Start the client with PYTHONHASHSEED=0; or replace sets by sorted lists, and "
-                "compute values that describe the machine inside a function."
-            )
+    def check_hash_independence(self, subject: str) -> None:
+        """Refuse to give `subject` the client's value if the code could combine it with a set of another order."""
+        if self._has_other_secret and self._expected.iterated_set is not None:
+            self._guard.refuse_analysis(f"{subject} has another value on the worker, {_PTRACE_ADVICE}")
 
     def get_replacement(self, value: Any) -> Any:
         return self._replacements.get(id(value), (value, value))[1]
@@ -130,10 +113,6 @@ class ImportCheck:
             for variable, value in self._values.items()
             if expectations[variable].has_value and not self._has_equal_digest(variable, value, expectations[variable])
         ]
-        if self._secret_check.has_other_secret:
-            self._check_hash_independence({key: expectations[key] for key in (*differences, *unchecked)})
-        elif self._secret_check.request.stage is HashStage.CLIENT:
-            self._check_hash_dependence()
         client_values = self._load_client_values() if differences else {}
         if self._has_other_packages():
             if not (self._guard.missing_packages or self._guard.missing_paths):
@@ -146,6 +125,9 @@ class ImportCheck:
         if has_changes:
             self._check_links(differences)
         for variable in unchecked:
+            needs_summary = self._has_other_secret and expectations[variable].library_name is None
+            if needs_summary and not self.has_summary(self._values[variable], expectations[variable].summary):
+                raise AnalysisRefusedError(f"{variable} has another value on the worker, {_PTRACE_ADVICE}")
             if not self._is_equivalent(variable, self._values[variable], expectations[variable], has_changes):
                 if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
@@ -155,30 +137,6 @@ class ImportCheck:
         """Values then differ for a reason that the client's cannot account for, such as the query's requirements."""
         versions = self._expected.package_versions.items()
         return any(get_package_version(name) not in (None, version) for name, version in versions)
-
-    def _check_hash_independence(self, expectations: Mapping[Variable, ExpectedVariable]) -> None:
-        if self._expected.iterated_set is not None:
-            self.require_hash_secret(self._expected.iterated_set)
-        for variable, expected in expectations.items():
-            if expected.library_name is None and not self.has_summary(self._values[variable], expected.summary):
-                self.require_hash_secret(str(variable), is_in_import=True)
-
-    def _check_hash_dependence(self) -> None:
-        """Return to the seed 0 if only the machine made the import differ: on another machine it may not."""
-        import_digest = self._secret_check.request.import_digest
-        if import_digest and not self._is_dependence_checked and import_digest == self._compute_import_digest():
-            self._secret_check.request_next_stage()
-            self._guard.refuse_analysis("its import does not depend on the hash secret")
-        self._is_dependence_checked = True
-
-    def _compute_import_digest(self) -> int:
-        own_variables = [
-            Variable(item.module_name, item.path) for item in self._expected.variables if not item.library_name
-        ]
-        digests = [
-            key.compute_digest(self._values[key], self.directories) for key in own_variables if key in self._values
-        ]
-        return int.from_bytes(compute_digest(digests)[:7]) + 1
 
     def _check_links(self, differences: list[Variable]) -> None:
         """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
@@ -202,7 +160,7 @@ class ImportCheck:
                 if is_changed:  # The members or fields of such a class are fixed when it is created.
                     raise self.build_refusal(f"{variable.module_name}.{owner.__qualname__}")
                 continue
-            self.require_hash_secret(str(variable), is_in_import=True)
+            self.check_hash_independence(str(variable))
             variable.set_value(value)
             has_changes |= is_changed
             if type(own) not in SCALAR_TYPES:

@@ -17,7 +17,7 @@ from livehist.environment.pandas_options import set_changed_options
 from livehist.executor.frozen_values import FrozenValueWatch
 from livehist.executor.function_caches import FunctionCaches
 from livehist.executor.global_generators import get_global_state, seed_global_generators, take_explicit_seeds
-from livehist.executor.import_check import HashSecretCheck, ImportCheck
+from livehist.executor.import_check import ImportCheck
 from livehist.executor.import_hook import ImportHook
 from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
@@ -61,7 +61,7 @@ class AnalysisLoader:
         environment: QueryEnvironment,
         working_directory: WorkingDirectory,
         library_objects: LibraryObjects,
-        secret_check: HashSecretCheck,
+        has_client_secret: bool,
     ) -> None:
         self.analysis: Any = None
         self.snapshot = Snapshot(library_objects)
@@ -71,7 +71,7 @@ class AnalysisLoader:
         self._import_hook = ImportHook(code_directory / FILES_DIRECTORY, self._observe_import)
         self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact)
         directories = [code_directory / FILES_DIRECTORY, working_directory.path]
-        self._import_check = ImportCheck(self.artifact, directories, self.input_guard, secret_check)
+        self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_client_secret)
         self._function_caches = FunctionCaches(self._import_check, self.input_guard)
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names

@@ -1,7 +1,6 @@
 """Messages between a worker daemon, its template process and its executors. All three run the same livehist."""
 
 import ctypes
-import enum
 import sys
 
 from msgspec import Struct, field
@@ -101,21 +100,6 @@ class ChildState(Struct, frozen=True):
     exit_code: int | None = None
 
 
-class HashStage(enum.IntEnum):
-    """What a worker knows about the dependence of some code on the hash secret. It only advances."""
-
-    UNKNOWN = 0  # Executors have the seed 0.
-    CLIENT = 1  # They have the client's secret, since one found a difference from the client.
-    INDEPENDENT = 2  # They have the seed 0 again, since that secret did not change their import.
-
-
-class HashRequest(Struct, frozen=True):
-    """In the stage CLIENT, `import_digest` is that of the import with the seed 0, or 0 for no comparison."""
-
-    stage: HashStage = HashStage.UNKNOWN
-    import_digest: int = 0
-
-
 class AssignCode(Struct, frozen=True):
     """The first message to an executor. It confines itself to `code_directory` before it reads another.
 
@@ -126,8 +110,7 @@ class AssignCode(Struct, frozen=True):
     code_directory: str
     scratch_directory: str
     user: str
-    hash_secret: bytes  # That of the client.
-    hash_request: HashRequest
+    has_client_secret: bool  # Otherwise the executor has the hash seed 0, and the client may have another.
 
 
 class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
@@ -233,6 +216,4 @@ class SharedStatus(ctypes.Structure):
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
         ("repetition_count", ctypes.c_int64),  # Written by the executor: its further calls for checks of the analysis.
-        ("needs_next_hash_stage", ctypes.c_int64),  # Written by the executor, with the next. Its results are void.
-        ("import_digest", ctypes.c_int64),
     )

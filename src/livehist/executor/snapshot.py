@@ -20,6 +20,7 @@ from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.local_modules import iter_code_objects
+from livehist.shipping.numba_objects import is_typed_container
 
 _MIN_TABLE_ROW_COUNT = 2000
 _INTERPRETER_GLOBALS = ("__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__")
@@ -246,6 +247,9 @@ class Snapshot:
         if type(value) is ContextVar and origin is not Origin.PACKAGE:
             self.origins[variable_record := records.ContextVariableRecord(value)] = origin
             yield from variable_record.list_children()
+            return
+        if origin.is_pickled and is_typed_container(value):  # It may hold the counts of a trial call.
+            self.origins[records.TypedContainerRecord(value)] = origin
             return
         if object_graph.is_extension_object(value):
             if origin is not Origin.PACKAGE:

@@ -24,7 +24,9 @@ from typing import Any, ClassVar
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options, set_changed_options
+from livehist.shipping.numba_objects import is_typed_container
 from livehist.shipping.pickling import get_context_values
+from livehist.shipping.value_digests import compute_digest
 
 COLLECTION_TYPES = (list, set, deque)
 BUFFER_TYPES = (bytearray, array.array)
@@ -355,6 +357,27 @@ class GeneratorRecord(Record):
 
     def list_children(self) -> Iterable[Any]:
         return [getattr(self.owner, name, None) for name in ("_bit_generator", "seed_seq")]
+
+
+def _copy_typed_items(value: Any) -> Any:
+    if not is_typed_container(value):
+        return copy.deepcopy(value)
+    if isinstance(value, Mapping):
+        return {key: _copy_typed_items(item) for key, item in value.items()}
+    return list(map(_copy_typed_items, value))
+
+
+class TypedContainerRecord(Record):
+    """A numba `Dict` or `List`. Its contents are copies, since each read of an item creates a new object."""
+
+    def read_contents(self) -> Any:
+        return _copy_typed_items(self.owner)
+
+    def write_contents(self, contents: Any) -> None:
+        raise TypeError(f"a modified numba {type(self.owner).__qualname__} cannot be restored")
+
+    def has_changed(self) -> bool:
+        return compute_digest(self.read_contents()) != compute_digest(self.saved)
 
 
 class _ReferencePickler(pickle.Pickler):

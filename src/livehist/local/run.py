@@ -63,6 +63,7 @@ from livehist.outputs.tree import Outputs
 from livehist.shipping.bundle import PathArgument, build_bundle
 from livehist.shipping.query_environment import Variables
 from livehist.system.access_rules import get_user_cache_directory
+from livehist.system.hash_secret import can_set_hash_secret, get_hash_secret
 from livehist.worker.derived.executor_requests import combine_parts
 from livehist.worker.derived.run_files import DerivedStorage
 from livehist.worker.executors.interface import RunResult
@@ -102,6 +103,7 @@ class _LocalPool:
             account_owner=LOCAL_NAME,
             memory_limit_bytes=psutil.virtual_memory().total,
             idle_executors_per_slot=2,
+            template_hash_secret=get_hash_secret() if can_set_hash_secret() else b"",
         )
         atexit.register(self._close, os.getpid())
         self._run_coroutine(self._pool.start())
@@ -296,6 +298,7 @@ def run_local(
     with _POOL_LOCK:
         pool = _get_local_pool(os.getpid())
     code = replace(code, requirements=pool.resolve_lock(requirements))
+    code = code if can_set_hash_secret() else code.use_hash_seed_zero()
     datasets = parse_paths(paths, tree)
     files_by_dataset = all_files = describe_datasets(datasets, location, pool.index_directory, allow_duplicates)
     derived_path = Path(derived_directory).expanduser().absolute()

@@ -195,7 +195,10 @@ class ClientService:
         # The query records the profile of the executors, whose platform may differ from the client's.
         profile = self._settings.profile
         lock = await self._resolver.resolve_for_client(request.requirements, user, profile, request.profile)
-        request = replace(request, profile=profile, code=replace(request.code, requirements=lock))
+        code = replace(request.code, requirements=lock)
+        if self._workers.has_worker_without_ptrace():
+            code = code.use_hash_seed_zero()  # All chunks of a query must agree on the order of each set.
+        request = replace(request, profile=profile, code=code)
         await self._runner.submit_query(request, artifacts, user, commit)
 
     def _describe_cluster(self, user: str) -> messages.ClusterStatus:

@@ -20,7 +20,7 @@ from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network
 
 WORKER_PREFIX = "workers/"
-RECORD_FORMAT_VERSION = 2  # Version 1 has no `incarnation`.
+RECORD_FORMAT_VERSION = 3  # Version 1 has no `incarnation`, and version 2 no `forbids_ptrace`.
 SUBMASTER_PREFIX = "drained_submasters/"
 DRAIN_FORMAT_VERSION = 1
 UPDATE_INTERVAL_SECONDS = 1.0
@@ -34,11 +34,17 @@ class _WorkerRecord(Struct, frozen=True):
     is_draining: bool = False
     incarnation: str = ""
     may_return: bool = False  # It was drained while it was attached, as for a restart.
+    forbids_ptrace: bool = False
 
 
 class _DrainRecord(Struct, frozen=True):
     format_version: int
     incarnation: str
+
+
+def _build_record(site: Child, name: str) -> _WorkerRecord:
+    incarnation, names = site.capacity.incarnations_by_worker[name], site.capacity.workers_without_ptrace
+    return _WorkerRecord(RECORD_FORMAT_VERSION, site.name, incarnation=incarnation, forbids_ptrace=name in names)
 
 
 class WorkerTable:
@@ -58,7 +64,7 @@ class WorkerTable:
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
             record = self._records[key.removeprefix(WORKER_PREFIX)] = decode(value, _WorkerRecord)
-            if record.format_version != 1:
+            if record.format_version not in (1, 2):
                 check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
         for key, value in (await self._store.get_prefix(SUBMASTER_PREFIX)).items():
             drain = decode(value, _DrainRecord)
@@ -81,6 +87,13 @@ class WorkerTable:
         names = (name for name, record in records if record.may_return or not record.is_draining)
         return sorted(name for name in names if self._find_site(name) is None)
 
+    def has_worker_without_ptrace(self) -> bool:
+        """Lost workers count too, since all are lost for a moment after a change of the leader."""
+        site_names = {record.site for record in self._records.values() if record.forbids_ptrace}
+        lost_records = (self._records[name] for site in site_names for name in self.list_lost_workers(site))
+        is_attached = any(site.capacity.workers_without_ptrace for site in self._sites.values())
+        return is_attached or any(record.forbids_ptrace for record in lost_records)
+
     async def drain_node(self, name: str) -> bool | None:
         """Drain a sub-master or a worker, which may be lost. Return whether it can be stopped, or None if unknown."""
         self._publish_draining_nodes()  # Another node may have just restarted.
@@ -89,8 +102,7 @@ class WorkerTable:
             response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
                 return False
-            incarnation = site.capacity.incarnations_by_worker[name]
-            record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, True, incarnation, may_return=True)
+            record = replace(_build_record(site, name), is_draining=True, may_return=True)
         elif name in self._records:
             if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
                 return False
@@ -135,9 +147,8 @@ class WorkerTable:
         """Only a restart ends a drain."""
         for site in self._sites.values():
             for name, slot_count in site.capacity.slots_by_worker.items():
-                incarnation, previous = site.capacity.incarnations_by_worker[name], self._records.get(name)
-                record = _WorkerRecord(RECORD_FORMAT_VERSION, site.name, False, incarnation)
-                if slot_count and previous != record and not self._is_draining(name, incarnation):
+                record = _build_record(site, name)
+                if slot_count and self._records.get(name) != record and not self._is_draining(name, record.incarnation):
                     yield name, record
 
     def _iter_undrained_workers(self) -> Iterator[tuple[Child, str]]:

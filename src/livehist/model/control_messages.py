@@ -29,6 +29,7 @@ class Capacity(Struct):
     incarnations_by_worker: dict[str, str] = {}  # Only a sub-master reports them.
     sites_by_guest: dict[str, str] = {}  # Of its workers that belong to another site.
     is_changing_sites: bool = False  # A worker offers no slots only until it has returned to its own sub-master.
+    workers_without_ptrace: list[str] = []  # They cannot give executors a client's hash secret.
 
 
 class Backlog(Struct, array_like=True):

@@ -3,6 +3,7 @@
 import itertools
 import operator
 import random
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
@@ -10,6 +11,14 @@ _ESCAPE_PROBABILITY = 0.1  # Of moving any member, to leave a local minimum.
 MAX_SEARCHED_MEMBER_COUNT = 10_000
 _MAX_ATTEMPT_COUNT = 3000
 _MAX_INSERTION_COUNT = 300_000  # Of all attempts for one set.
+
+_order_by_id: dict[int, dict[Any, None]] = {}  # Of instances of the user's subclasses.
+
+
+def _iter_in_order(members: Any, order: dict[Any, None]) -> Iterator[Any]:
+    base: Any = set if isinstance(members, set) else frozenset
+    yield from (member for member in order if base.__contains__(members, member))
+    yield from (member for member in base.__iter__(members) if member not in order)
 
 
 class _ClientOrder:
@@ -20,8 +29,7 @@ class _ClientOrder:
     _order: dict[Any, None]
 
     def __iter__(self: Any) -> Iterator[Any]:
-        yield from filter(self.__contains__, self._order)
-        yield from (member for member in self._base.__iter__(self) if member not in self._order)
+        return _iter_in_order(self, self._order)
 
     def __repr__(self) -> str:
         members = f"{{{repr(list(self))[1:-1]}}}"
@@ -52,6 +60,8 @@ def _fill_set(set_type: Any, members: list[Any], reserved_count: int) -> Any:
 
 def _find_insertion(set_type: type, members: list[Any]) -> tuple[list[Any], int] | None:
     """Search an order of insertion that gives a set the order of `members`. One exists if the hashes are equal."""
+    if len(members) > MAX_SEARCHED_MEMBER_COUNT:
+        return None
     successor_by_id = {id(first): second for first, second in itertools.pairwise(members)}
 
     def list_misplaced(candidate: Any) -> list[Any]:
@@ -75,19 +85,35 @@ def _find_insertion(set_type: type, members: list[Any]) -> tuple[list[Any], int]
     return None
 
 
-def reorder_set(target: set[Any], members: list[Any]) -> None:
-    """Give `target` the order of its `members` in place, if an order of insertion is found."""
-    if insertion := _find_insertion(set, members):
-        order, reserved_count = insertion
-        set.__init__(target, dict.fromkeys(order[:reserved_count]))
-        target.update(order[reserved_count:])
+def refill_set(target: set[Any], members: list[Any]) -> bool:
+    """Give `target` the order of its `members` in place, or return False if no order of insertion is found."""
+    if type(target) is OrderedSet:
+        set.__init__(target, members)
+        target._order = dict.fromkeys(members)
+        return True
+    order, reserved_count = (insertion := _find_insertion(set, members)) or (members, 0)
+    set.__init__(target, dict.fromkeys(order[:reserved_count]))
+    set.update(target, order[reserved_count:])
+    return insertion is not None
+
+
+def rebuild_set_subclass(set_class: Any, members: list[Any]) -> Any:
+    """Return `set_class(members)` with the order of `members`. Stored queries refer to this function by its name."""
+    result, base = set_class(members), set if issubclass(set_class, set) else frozenset
+    if len(result) != len(members) or not all(map(result.__contains__, members)):  # Its constructor converts them.
+        return result
+    if not (all(map(operator.is_, result, members)) or (base is set and refill_set(result, members))):
+        _order_by_id[id(result)] = dict.fromkeys(members)
+        weakref.finalize(result, _order_by_id.pop, id(result))
+        set_class.__iter__ = lambda self: _iter_in_order(self, _order_by_id.get(id(self), {}))
+    return result
 
 
 def build_ordered_set(set_type: type, members: list[Any]) -> Any:
     """Return a plain `set_type` with the order of `members` or, if none is found, an instance of a subclass."""
     if all(map(operator.is_, plain := set_type(members), members)):
         return plain
-    if len(members) <= MAX_SEARCHED_MEMBER_COUNT and (insertion := _find_insertion(set_type, members)):
+    if insertion := _find_insertion(set_type, members):
         return _fill_set(set_type, *insertion)
     ordered = (OrderedSet if set_type is set else OrderedFrozenSet)(members)
     ordered._order = dict.fromkeys(members)

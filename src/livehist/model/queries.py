@@ -5,6 +5,7 @@ from enum import StrEnum
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
@@ -34,7 +35,7 @@ class Code(Struct, frozen=True):
     """A version of an analysis. Every digest is the hexadecimal SHA-256 of an artifact.
 
     `function_digest` names the pickled callable; `files` has (relative path, digest) of modules and data files.
-    `hash_secret` is the client's, with which executors run if the analysis's values depend on it.
+    `hash_secret` is the client's, with which all executors run. Without it they have the hash seed 0.
     """
 
     function_digest: str
@@ -47,6 +48,10 @@ class Code(Struct, frozen=True):
     def digests(self) -> list[str]:
         environment_digests = [] if self.environment_digest is None else [self.environment_digest]
         return sorted({self.function_digest, *environment_digests, *(digest for _, digest in self.files)})
+
+    def use_hash_seed_zero(self) -> "Code":
+        """Return this code for executors that cannot get another secret. A client may have that seed too."""
+        return replace(self, hash_secret=b"") if any(self.hash_secret) else self
 
 
 class QueryOptions(Struct, frozen=True):

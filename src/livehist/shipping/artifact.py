@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-ANALYSIS_FORMAT_VERSION = 4
+ANALYSIS_FORMAT_VERSION = 5
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
 # Earlier versions lack fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4)
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
 
@@ -41,8 +41,9 @@ class ExpectedImport(Struct, frozen=True):
 
     The digests ignore `directories`. The import gives `defaulted_names`, which are environment variables, other values
     than the client has. `package_versions` has the client's version of each package in use, or None if it lacks that.
-    `iterated_set` names a variable with a set whose order depends on the hash secret, and which the code may iterate.
-    `unordered_set` names one whose order depends on addresses, and that is not pickled.
+    `iterated_set` is not None if the code calls `hash`, builds a set, or may iterate a variable's set of strings.
+    `unordered_set` names one whose order depends on addresses, and that is not pickled. `temporary_files` has each
+    variable with a temporary path, and the client's files there that a new import does not reproduce.
     """
 
     module_names: list[str] = []
@@ -53,6 +54,7 @@ class ExpectedImport(Struct, frozen=True):
     package_versions: dict[str, str | None] = {}
     iterated_set: str | None = None
     unordered_set: str | None = None
+    temporary_files: list[tuple[str, str, dict[bytes, bytes]]] = []
 
 
 class AnalysisHeader(Struct, frozen=True):

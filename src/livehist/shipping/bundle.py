@@ -23,7 +23,7 @@ from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.explicit_settings import list_explicit_names
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
-from livehist.shipping.iterated_sets import has_secret_order, list_set_orders, may_observe_hashes
+from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
@@ -95,10 +95,8 @@ def build_bundle(
         final_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
         strings |= final_pickler.strings
     set_orders = list_set_orders(final_pickler, changes.expected_import.module_names)
-    needs_secret = any(has_secret_order(final_pickler.sets[index][0]) for index in set_orders)
-    # Only the chunks that call a cached function could find that they need it, and the others would disagree with them.
     used_values = [*pickler.functions, *changes.used_values.values()]
-    needs_secret |= bool(caches) and may_observe_hashes(used_values, changes.expected_import.module_names)
+    observes_hashes = may_observe_hashes(used_values, changes.expected_import.module_names)
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
@@ -109,7 +107,7 @@ def build_bundle(
             changes.expected_import,
             directories=sorted(map(os.fsencode, directories)),
             package_versions=_list_package_versions(collector),
-            iterated_set=changes.expected_import.iterated_set or ("the analysis" if needs_secret else None),
+            iterated_set=changes.expected_import.iterated_set or ("the analysis" if observes_hashes else None),
         ),
         bool(caches),
         list_pandas_options(collector.list_libraries()),

@@ -8,15 +8,18 @@ import threading
 import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
+from cachetools import LRUCache, cached
 
 from livehist.shipping.aliases import SCALAR_TYPES, AliasFinder, build_view_reductions, list_reachable_objects
 from livehist.shipping.artifact import ValueSummary
 from livehist.shipping.cache_entries import Call, is_plain_argument, list_cache_entries
+from livehist.shipping.child_call import call_in_child
 from livehist.shipping.expected_import import (
     MAX_TOTAL_VALUE_BYTES,
     MAX_VALUE_BYTES,
@@ -36,6 +39,8 @@ Reductions = dict[int, tuple[Any, ...]]  # By ID.
 _MAX_PART_BYTES = 64 << 10
 _MAX_UNCOMPRESSED_BYTES = 128 << 20  # Each executor holds a second copy.
 _MAX_COMPRESSED_COUNT = 16  # Per result. Each attempt may take 50 ms.
+_MAX_CHANGED_BYTES = 64 << 20  # Of the large results that a new call does not reproduce.
+_CALL_TIMEOUT_SECONDS = 60
 MAX_ENTRY_COUNT = 1000  # Per function. A larger cache is a memo of a computation, not a configuration.
 
 
@@ -188,6 +193,32 @@ def _list_large_parts(result: Any, package_names: Collection[str]) -> list[Any]:
     return parts
 
 
+@cached(LRUCache(64), key=lambda calls, digests: (tuple(id(item) for item, _ in calls), digests), lock=threading.Lock())
+def _check_results(calls: list[tuple[Any, Call]], digests: tuple[bytes, ...]) -> list[bool]:
+    """Return for each of `calls` whether its repetition, in a child of this process, has the result in `digests`."""
+
+    def has_equal_result(function: Any, call: Call, digest: bytes) -> bool:
+        with suppress(Exception):
+            return compute_digest([function.__wrapped__(*call.arguments, **dict(call.keywords))]) == digest
+        return False
+
+    try:
+        items = zip(calls, digests, strict=True)
+        return call_in_child(lambda: [has_equal_result(*item, digest) for item, digest in items], _CALL_TIMEOUT_SECONDS)
+    except (EOFError, TimeoutError):
+        return [False] * len(calls)
+
+
+def _find_changed_results(entries: list[tuple[Any, Call, Any]]) -> set[int]:
+    """Return the IDs of the results in `entries` that could be shipped, and that a new call does not reproduce."""
+    if not (entries := [entry for entry in entries if _pickle_value(entry[2], _MAX_CHANGED_BYTES)]):
+        return set()
+    calls, digests = [entry[:2] for entry in entries], tuple(compute_digest([entry[2]]) for entry in entries)
+    return {
+        id(entry[2]) for entry, is_equal in zip(entries, _check_results(calls, digests), strict=True) if not is_equal
+    }
+
+
 def find_client_caches(
     pickler: AnalysisPickler,
     changes: ModuleChanges,
@@ -210,7 +241,7 @@ def find_client_caches(
     ]
     imported_ids = set(map(id, list_reachable_objects(imported_values, leaf_types=(CachedFunction,))))
     entries = [
-        (index, shipped_call, result)
+        (index, call, shipped_call, result)
         for index, (function, _) in enumerate(functions)
         for call, result in list_cache_entries(function)
         if id(result) not in imported_ids  # Otherwise it is compared as a variable.
@@ -219,9 +250,19 @@ def find_client_caches(
     free_bytes, secrets = MAX_TOTAL_VALUE_BYTES, [text for text in secrets if not os.path.isdir(text)]
     shipped_parts: dict[int, list[Any]] = {}
     omissions: dict[int, Reductions] = {}
-    for position, (_, _, result) in enumerate(entries):
+    free_changed_bytes, changed_ids = _MAX_CHANGED_BYTES, set[int]() if has_overrides else None
+    for position, (*_, result) in enumerate(entries):
         is_pickled = id(result) in pickler.objects
         content = b"" if is_pickled else _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes))
+        if not (is_pickled or content):
+            if changed_ids is None:
+                later_entries = [entry for entry in entries[position:] if id(entry[3]) not in pickler.objects]
+                changed_ids = _find_changed_results(
+                    [(functions[item[0]][0], item[1], item[3]) for item in later_entries]
+                )
+            content = _pickle_value(result, free_changed_bytes) if id(result) in changed_ids else b""
+            content = b"" if any(text in content for text in secrets) else content
+            free_bytes, free_changed_bytes = free_bytes + len(content), free_changed_bytes - len(content)
         if not (is_pickled or content):
             large_parts = _list_large_parts(result, package_names)
             summaries = {
@@ -254,7 +295,7 @@ def find_client_caches(
         Variable(item.module_name, item.path) for item in changes.expected_import.variables if item.is_named
     )
     sentinels = find_sentinels({variable: changes.used_values[variable] for variable in named_variables})
-    for position, (index, call, result) in enumerate(entries):
+    for position, (index, _, call, result) in enumerate(entries):
         parts = shipped_parts.get(position, [])
         is_linked = any(id(part) in pickler.objects or owner_counts[id(part)] > 1 for part in parts)
         description = ClientResult(

@@ -13,11 +13,12 @@ from typing import Any
 
 import numpy as np
 
-from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, build_ordered_set, reorder_set
+from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.local_modules import iter_code_objects
 from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
+from livehist.shipping.set_restoration import restore_set
 
 _MAX_DEPTH = 8
 _HASHING_NAMES = frozenset({"frozenset", "hash", "set"})
@@ -109,12 +110,9 @@ def reorder_module_sets(pickled_orders: bytes) -> None:
     for key, orders in (pickle.loads(pickled_orders) if pickled_orders else {}).items():
         if (variable := Variable(*key)).module_name not in sys.modules:
             continue
-        for own, members in zip(_list_plain_sets(value := variable.get_value()), orders, strict=False):
+        for own, members in zip(_list_plain_sets(variable.get_value()), orders, strict=False):
             if list(own) != members and own == set(members):
-                if type(own) is set:
-                    reorder_set(own, members)
-                elif own is value:
-                    variable.set_value(build_ordered_set(frozenset, members))
+                restore_set(own, members)
 
 
 def _list_plain_sets(value: Any) -> list[Any]:

@@ -40,10 +40,10 @@ from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.reference_import import (
     compare_with_import,
-    compute_content_digests,
     is_being_imported,
     list_client_directories,
 )
+from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest
 
 _MIN_SECRET_LENGTH = 6
@@ -225,15 +225,19 @@ def find_module_changes(
     for variable in comparison.other_variables:
         if variable.global_name in used_names:
             raise _build_refusal(variable, "this process lacks it")
-    for variable, paths, content_digests in comparison.temporary_paths:
-        if variable.global_name in used_names and compute_content_digests(paths) != content_digests:
+    secrets, temporary_files = list_secrets(withheld_names), []
+    for variable, paths, file_digests in comparison.temporary_paths:
+        if variable.global_name not in used_names:
+            continue
+        if contents := read_changed_files(paths, file_digests, secrets):
+            temporary_files.append((variable.module_name, variable.path, contents))
+        elif contents is None:
             raise InvalidRequestError(
                 f"the analysis was refused: {variable} has the temporary path {paths[0]}, whose content differs from "
                 "what a new import leaves, and each worker has its own. "
                 "Ship data with files=[...], or call importlib.reload on its module"
             )
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
-    secrets = list_secrets(withheld_names)
     for variable in comparison.differences:
         is_named = variable.global_name in used_names
         changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
@@ -280,6 +284,7 @@ def find_module_changes(
     set_orders = pickle_module_set_orders({key: own_values[key] for key in holders if key in own_values})
     expected_import = replace(
         expected_import,
+        temporary_files=temporary_files,
         iterated_set=next(map(str, iterated), None),
         unordered_set=next((str(variable) for variable in unordered if variable not in changes.values), None),
     )

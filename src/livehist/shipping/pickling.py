@@ -1,10 +1,12 @@
 """Reproducible pickles of analyses: equal code and values give equal bytes, in any process."""
 
+import copyreg
 import enum
 import functools
 import gc
 import inspect
 import io
+import operator
 import os
 import pickle
 import random
@@ -12,7 +14,7 @@ import re
 import sys
 import threading
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
@@ -29,9 +31,11 @@ from cloudpickle.cloudpickle import (
     dynamic_subimport,
 )
 
-from livehist.model.ordered_sets import build_ordered_set
+from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
+from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.set_restoration import restore_set
 
 CachedFunction: Any = type(functools.cache(len))
 # Code that uses one of these can name a global in a string. `query` is that of pandas, and `evaluate` that of numexpr.
@@ -166,6 +170,14 @@ def _is_dispatcher(value: object) -> bool:
     return registry is not None and isinstance(value, registry.CPUDispatcher)
 
 
+def _is_plain_set_subclass(value_type: type) -> bool:
+    """Return whether it inherits the iteration and the pickling of `set` or `frozenset`."""
+    if not issubclass(value_type, set | frozenset) or value_type in copyreg.dispatch_table:
+        return False
+    base, names = set if issubclass(value_type, set) else frozenset, ("__iter__", "__reduce__", "__reduce_ex__")
+    return all(getattr(value_type, name) is getattr(base, name) for name in names)
+
+
 def list_code_names(code: CodeType) -> list[str]:
     return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
@@ -212,11 +224,10 @@ class AnalysisPickler(cloudpickle.Pickler):
         self._reductions = dict(reductions or {})
         for index, generator in enumerate(list_global_generators()):
             self._reductions[id(generator)] = _get_global_generator, (index,)
-        self._is_searching_cycle = False
         self._source_names: dict[str, str] = {}
-        self.sets: list[tuple[Any, list[Any]]] = []  # Those that are pickled as a list, with that list.
+        self.sets: list[tuple[Any, Sequence[Any]]] = []  # Each with its members, as they are pickled.
         self.set_reference_counts = Counter[int]()  # By ID.
-        self._set_identifiers: dict[int, tuple[type, list[Any], int]] = {}
+        self._set_identifiers: dict[int, tuple[type, Sequence[Any], int, int]] = {}
 
     def dump_bytes(self, value: object) -> bytes:
         self.dump(value)
@@ -239,22 +250,14 @@ class AnalysisPickler(cloudpickle.Pickler):
         self.objects[id(value)] = value
         if type(value) not in (set, frozenset) or len(value) < 2:
             return None
-        if id(value) not in self._set_identifiers and not self._may_refer_to_set(value):
-            members = sorted(value) if all(type(item) is str for item in value) else list(value)
-            self._set_identifiers[id(value)] = type(value), members, len(self.sets)
+        if id(value) not in self._set_identifiers:
+            # In a cycle through its members, pickle completes a list after the inner reference, and a tuple before.
+            members: Sequence[Any] = sorted(value) if all(type(item) is str for item in value) else list(value)
+            members = members if type(value) is set else tuple(members)
+            self._set_identifiers[id(value)] = type(value), members, len(self.sets), len(members)
             self.sets.append((value, members))
         self.set_reference_counts[id(value)] += 1
-        return self._set_identifiers.get(id(value))
-
-    def _may_refer_to_set(self, members: Any) -> bool:
-        """Only pickle's own form of a set supports a cycle through its members."""
-        if all(map(is_plain_member, members)):
-            return False
-        if self._is_searching_cycle:
-            return True
-        (pickler := AnalysisPickler(self._reductions))._is_searching_cycle = True
-        pickler.dump(list(members))
-        return id(members) in pickler.objects
+        return self._set_identifiers[id(value)]
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
@@ -264,6 +267,12 @@ class AnalysisPickler(cloudpickle.Pickler):
             self.module_names.add(value.__name__)
         elif isinstance(value, CodeType):
             return _rebuild_code, (_code_reduce(value)[1], self.get_source_name(value.co_filename))
+        elif numba_objects.is_jitclass(value) and not is_importable(value):
+            return numba_objects.reduce_jitclass(value)
+        elif numba_objects.is_jitclass_instance_type(value):
+            return numba_objects.reduce_instance_type(value)
+        elif numba_objects.is_typed_container(value):
+            return numba_objects.reduce_typed_container(value)
         elif isinstance(value, type | FunctionType):
             reduction = self._reduce_class(value) if isinstance(value, type) else self._reduce_function(value)
             if reduction is NotImplemented and value.__module__:
@@ -289,6 +298,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _reduce_thread_local(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
+        elif _is_plain_set_subclass(type(value)):
+            return rebuild_set_subclass, (type(value), list(value)), value.__reduce__()[2]
         return self._reductions.get(id(value), NotImplemented)
 
     def _record_reference(self, value: Any) -> None:
@@ -327,7 +338,20 @@ class AnalysisUnpickler(pickle.Unpickler):
     def __init__(self, data: bytes, counts_booleans: bool = False, set_orders: Mapping[int, list[int]] = {}) -> None:
         super().__init__(io.BytesIO(data))
         self._counts_booleans, self._set_orders = counts_booleans, set_orders
-        self._sets: dict[int, object] = {}
+        self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
+        self._filled_ids: set[int] = set()
+        self._unchecked_sets: dict[int, tuple[list[Any], bool]] = {}  # The members, and whether their order counts.
+
+    def load(self) -> Any:
+        """Also repair the sets that were built in a cycle, where a member's class may still lack its `__hash__`."""
+        values = [super().load()]  # `restore_set` replaces an item of a list, but no local variable.
+        while self._unchecked_sets:
+            key, (members, is_ordered) = self._unchecked_sets.popitem()
+            if set(map(id, value := self._sets[key])) == set(map(id, members)):  # No `__setstate__` has modified it.
+                has_order = not is_ordered or all(map(operator.is_, value, members))
+                if not (has_order and all(map(value.__contains__, members))):
+                    self._sets[key] = restore_set(value, members)
+        return values[0]
 
     def find_class(self, module_name: str, name: str) -> Any:
         """Pickles of format version 1 call this package `livehist.execution`."""
@@ -336,9 +360,17 @@ class AnalysisUnpickler(pickle.Unpickler):
         return super().find_class(re.sub(r"^livehist\.execution\.", f"{__package__}.", module_name), name)
 
     def persistent_load(self, identifier: tuple[Any, ...]) -> object:
-        set_type, items, *indexes = identifier  # Format versions before 4 have no index.
-        if id(items) not in self._sets:
-            order = self._set_orders.get(indexes[0]) if indexes else None
-            members = [items[index] for index in order] if order else items
-            self._sets[id(items)] = set_type(items) if order is None else build_ordered_set(set_type, members)
+        set_type, items, *numbers = identifier  # Format version 4 has added the index, and 5 the count of members.
+        if numbers[1:] and len(items) < numbers[1]:  # A member refers to the set, which is filled after the last one.
+            return self._sets.setdefault(id(items), set())
+        order = self._set_orders.get(numbers[0]) if numbers else None
+        if id(items) not in self._filled_ids:
+            self._filled_ids.add(id(items))
+            members = [items[index] for index in order] if order else list(items)
+            if id(items) in self._sets:
+                self._sets[id(items)].update(members)
+            else:
+                self._sets[id(items)] = set_type(members) if order is None else build_ordered_set(set_type, members)
+            if numbers[1:] and not all(map(is_plain_member, members)):
+                self._unchecked_sets[id(items)] = members, order is not None
         return self._sets[id(items)]

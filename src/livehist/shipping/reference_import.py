@@ -5,36 +5,33 @@ The child still has the client's hash seed, packages and absolute paths. Each ex
 
 import builtins
 import functools
-import gc
 import importlib
 import inspect
 import io
-import logging
 import math
 import os
 import re
-import signal
 import sys
 import tempfile
 import threading
 import traceback
 from collections import ChainMap
 from collections.abc import Callable, Collection, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from multiprocessing import Pipe
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from cachetools import LRUCache, cached
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.aliases import SCALAR_TYPES, list_reachable_objects
+from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bundle_files import BundleFiles
+from livehist.shipping.child_call import call_in_child
 from livehist.shipping.local_modules import get_module_name, is_local_path, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
+from livehist.shipping.temporary_files import compute_file_digests, list_matching_paths
 from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
@@ -63,7 +60,7 @@ class Comparison(NamedTuple):
     library_variables: set[Variable]
     opened_paths: list[str]
     environment: dict[str, bytes]
-    temporary_paths: list[tuple[Variable, list[str], list[bytes]]]
+    temporary_paths: list[tuple[Variable, list[str], list[dict[bytes, bytes]]]]
 
 
 class _Request(NamedTuple):
@@ -124,15 +121,6 @@ def _record_temporary_names() -> set[str]:
     return patterns
 
 
-def compute_content_digests(paths: Collection[str]) -> list[bytes]:
-    """Hash each file, or the relative paths and contents of the files in each directory."""
-    files_by_path = {path: filter(Path.is_file, [Path(path), *sorted(Path(path).rglob("*"))]) for path in paths}
-    return sorted(
-        compute_digest([(str(file.relative_to(path)), file.read_bytes()) for file in files])
-        for path, files in files_by_path.items()
-    )
-
-
 def _import_modules(request: _Request, client_values: Mapping[Variable, Any], directory: str) -> Comparison:
     packages = {get_module_name(path).partition(".")[0] for path, _ in request.file_digests if path.endswith(".py")}
     packages |= _stateful_packages
@@ -164,13 +152,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
 
     def find_temporary_paths(variable: Variable, value: Any) -> list[list[str]]:
         """Return those of the import and of the client, if only they differ. Each executor needs its own."""
-        pair, paths = [value, client_values[variable]], []
-        for item in pair if temporary_patterns else ():
-            texts = {str(part) for part in gc.get_referents(*list_reachable_objects([item])) if isinstance(part, str)}
-            texts |= {str(part) for part in list_reachable_objects(item) if isinstance(part, Path)}
-            paths.append(
-                sorted({path for text in texts for key in temporary_patterns for path in re.findall(key, text)})
-            )
+        pair = [value, client_values[variable]]
+        paths = [list_matching_paths(item, temporary_patterns) for item in pair if temporary_patterns]
         if not (paths and all(paths)):
             return []
         directories = [directory, *request.directories, *paths[0], *paths[1]]
@@ -204,7 +187,7 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             elif variable not in values or variable in comparison.constants or is_different(variable, values[variable]):
                 is_imported = variable in values and variable not in comparison.constants
                 if is_imported and (paths := find_temporary_paths(variable, values[variable])):
-                    comparison.temporary_paths.append((variable, paths[1], compute_content_digests(paths[0])))
+                    comparison.temporary_paths.append((variable, paths[1], list(map(compute_file_digests, paths[0]))))
                     continue
                 prefixes += (f"{variable.path}.",)
                 # A reload leaves the definitions that an edit has removed in the client's module.
@@ -215,15 +198,9 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     return comparison
 
 
-def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
-    gc.disable()  # The finalizers of the client's garbage must not run twice.
-    logging.disable()
-    sys.stdin = sys.stdout = sys.stderr = open(os.devnull, "r+")  # noqa: SIM115
-    for descriptor in range(3):
-        os.dup2(sys.stdout.fileno(), descriptor)
+def _import_or_fail(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
     try:
-        # In the forking thread, OpenMP would wait for the threads of the parent's pool.
-        return ThreadPoolExecutor(1).submit(import_modules, directory).result()
+        return import_modules(directory)
     except BaseException as error:
         frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename.startswith(directory)]
         lines = [*traceback.format_list(frames), *traceback.format_exception_only(error)]
@@ -232,25 +209,12 @@ def _run_child(import_modules: Callable[[str], Comparison], directory: str) -> C
 
 
 def _fork_import(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
-    """A fork has the client's libraries loaded already; a new interpreter would take seconds."""
-    receiver, sender = Pipe(duplex=False)
-    if (pid := os.fork()) == 0:
-        try:
-            sender.send(_run_child(import_modules, directory))
-        finally:
-            os._exit(0)
-    sender.close()
     try:
-        if not receiver.poll(IMPORT_TIMEOUT_SECONDS):
-            return _Failure(f"the import took more than {IMPORT_TIMEOUT_SECONDS} s", "")
-        result: Comparison | _Failure = receiver.recv()
-        return result
+        return call_in_child(lambda: _import_or_fail(import_modules, directory), IMPORT_TIMEOUT_SECONDS)
+    except TimeoutError:
+        return _Failure(f"the import took more than {IMPORT_TIMEOUT_SECONDS} s", "")
     except EOFError:
         return _Failure("the import crashed", "")
-    finally:
-        receiver.close()
-        os.kill(pid, signal.SIGKILL)
-        threading.Thread(target=os.waitpid, args=(pid, 0)).start()  # Freeing its memory takes as long as the fork.
 
 
 def _can_import_again(package: str) -> bool:

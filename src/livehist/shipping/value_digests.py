@@ -21,6 +21,7 @@ import numpy as np
 import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
+from livehist.shipping.numba_objects import is_jitclass
 from livehist.shipping.pickling import AnalysisPickler, get_context_values, is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
@@ -91,6 +92,8 @@ def list_members(owner: Any) -> dict[str, Any]:
     """Return the assignable attributes of a module, class or function, without the interpreter's own."""
     if not isinstance(owner, ModuleType | type | FunctionType):
         return {}
+    if is_jitclass(owner):  # Its own are numba's, and differ in each import.
+        return list_members(owner.__base__)  # type: ignore[union-attr]
     members = {
         name: value
         for name, value in list(vars(owner).items())

@@ -275,9 +275,9 @@ class SubmasterMachine:
             site, workers = self._own_capacity.site, self.packetizer.children.items()
             guest_sites = {name: worker.capacity.site for name, worker in workers if worker.capacity.site != site}
             is_changing = any(worker.capacity.is_changing_sites for _, worker in workers)
-            self.uplink.set_capacity(
-                Capacity(site, slots, servers, cache_bytes, incarnations, guest_sites, is_changing)
-            )
+            capacity = Capacity(site, slots, servers, cache_bytes, incarnations, guest_sites, is_changing)
+            capacity.workers_without_ptrace = [name for name, item in workers if item.capacity.workers_without_ptrace]
+            self.uplink.set_capacity(capacity)
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id], now)

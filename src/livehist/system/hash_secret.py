@@ -5,9 +5,11 @@ one, so a tracer writes it into the new interpreter before that hashes anything.
 """
 
 import ctypes
+import functools
 import os
 import signal
 import socket
+import subprocess
 import sys
 from contextlib import suppress
 
@@ -15,6 +17,7 @@ from livehist.system.linux import call_libc, set_process_option
 
 HASH_SECRET_BYTES = 24
 
+_PROBE_COUNT = 3  # One that is killed must not count as forbidden.
 _PR_SET_PTRACER = 0x59616D61
 _PTRACE_POKEDATA, _PTRACE_CONT, _PTRACE_DETACH, _PTRACE_SYSCALL, _PTRACE_SEIZE = 5, 7, 17, 24, 0x4206
 _PTRACE_O_TRACEEXEC, _PTRACE_O_EXITKILL, _PTRACE_EVENT_EXEC = 0x10, 0x100000, 4
@@ -28,6 +31,15 @@ def get_hash_secret() -> bytes:
 def build_interpreter_arguments(hash_secret: bytes) -> list[str]:
     """Return the arguments that make an interpreter start again with `hash_secret` and the arguments after these."""
     return ["-P", "-m", __name__, hash_secret.ljust(HASH_SECRET_BYTES, b"\0").hex()]
+
+
+@functools.cache
+def can_set_hash_secret() -> bool:
+    """Return whether the kernel and this process's system call filter permit `build_interpreter_arguments`."""
+    secret, source = b"\1" * HASH_SECRET_BYTES, f"import {__name__}; print({__name__}.get_hash_secret().hex())"
+    command = [sys.executable, *build_interpreter_arguments(secret), "-P", "-c", source]
+    attempts = (subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True) for _ in range(_PROBE_COUNT))
+    return any(secret.hex().encode() in attempt.stdout for attempt in attempts)
 
 
 def _read_base_addresses(pid: int) -> dict[str, int]:
@@ -68,8 +80,8 @@ def _write_secret(pid: int, hash_secret: bytes) -> None:
         call_libc("ptrace", _PTRACE_POKEDATA, pid, base + offset + index * words.itemsize, word)
 
 
-def _start_tracer(hash_secret: bytes) -> bool:
-    """Return whether the kernel lets a child trace this process, which ends if that child is killed."""
+def _start_tracer(hash_secret: bytes) -> None:
+    """Let a child trace this process, which ends unless that child writes `hash_secret`."""
     pid, (tracee_socket, tracer_socket) = os.getpid(), socket.socketpair()
     if (tracer_pid := os.fork()) == 0:
         try:
@@ -77,8 +89,7 @@ def _start_tracer(hash_secret: bytes) -> bool:
             tracer_socket.recv(1)
             call_libc("ptrace", _PTRACE_SEIZE, pid, 0, _PTRACE_O_TRACEEXEC | _PTRACE_O_EXITKILL)
             tracer_socket.send(b"\0")
-            with suppress(OSError):
-                _write_secret(pid, hash_secret)
+            _write_secret(pid, hash_secret)
             call_libc("ptrace", _PTRACE_DETACH, pid, 0, 0)
         finally:
             os._exit(0)
@@ -86,17 +97,13 @@ def _start_tracer(hash_secret: bytes) -> bool:
     with suppress(OSError):  # Only a kernel with Yama has, and needs, this option.
         set_process_option(_PR_SET_PTRACER, tracer_pid)
     tracee_socket.send(b"\0")
-    if not (is_traced := bool(tracee_socket.recv(1))) and os.waitpid(tracer_pid, 0)[1]:
-        sys.exit("the tracer was killed")
-    return is_traced
+    if not tracee_socket.recv(1):
+        sys.exit("cannot set the hash secret: ptrace is forbidden, or the tracer was killed")
 
 
 def main() -> None:
-    """Without a tracer, the interpreter keeps `PYTHONHASHSEED`. Its user has to compare `get_hash_secret()`."""
-    environment = dict(os.environ)
-    if _start_tracer(bytes.fromhex(sys.argv[1])):
-        environment["PYTHONHASHSEED"] = "random"
-    os.execve(sys.executable, [sys.executable, *sys.argv[2:]], environment)
+    _start_tracer(bytes.fromhex(sys.argv[1]))
+    os.execve(sys.executable, [sys.executable, *sys.argv[2:]], os.environ | {"PYTHONHASHSEED": "random"})
 
 
 if __name__ == "__main__":

@@ -60,12 +60,14 @@ class WorkerServer:
         create_executors: Callable[[FetchArtifacts], Executors],
         column_cache_bytes: int = 0,
         identity_file: IdentityFile | None = None,
+        forbids_ptrace: bool = False,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
     ) -> None:
         capacity = Capacity(
             site, {name: slot_count}, {root: [address] for root in file_service.root_names}, column_cache_bytes
         )
+        capacity.workers_without_ptrace = [name] if forbids_ptrace else []
         self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
         self._name = name
         self._profile = profile

@@ -18,7 +18,7 @@ FAILURE_SECONDS = 60.0
 
 
 class EnvironmentKey(NamedTuple):
-    """Without `lock`, the templates have the node's packages, and without `hash_secret` its hash seed."""
+    """Without `lock`, the templates have the node's packages, and without `hash_secret` the hash seed 0."""
 
     user: str
     lock: Lock

@@ -11,8 +11,9 @@ from cachetools import LRUCache
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
-from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, HashRequest, HashStage, TemplateSettings
+from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
 from livehist.system.directory_removal import remove_directory
+from livehist.system.hash_secret import can_set_hash_secret
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
 from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
@@ -27,7 +28,6 @@ MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
 RETRY_DELAY_SECONDS = 0.5
 MAX_LIBRARY_SET_COUNT = 1024
-MAX_HASH_DEPENDENT_CODE_COUNT = 1024
 
 
 class ExecutorLauncher:
@@ -43,8 +43,10 @@ class ExecutorLauncher:
         environment_store: EnvironmentStore,
         slot_count: int,
         trusted_users: Container[str] | None,
+        template_hash_secret: bytes,
     ) -> None:
-        self.templates = Templates(settings)
+        self._template_hash_secret = _normalize_secret(template_hash_secret)
+        self.templates = Templates(settings, hash_secret=self._template_hash_secret)
         self.environments = EnvironmentTemplates(settings, environment_store)
         self._code_store = code_store
         self._trusted_users = trusted_users
@@ -52,7 +54,6 @@ class ExecutorLauncher:
         self._spares: list[ExecutorProcess] = []
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
-        self._hash_requests: LRUCache[CodeKey, HashRequest] = LRUCache(MAX_HASH_DEPENDENT_CODE_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -79,32 +80,22 @@ class ExecutorLauncher:
 
     async def prepare_template(self, key: CodeKey) -> None:
         """Start what `start_executor` forks from. Only this call repeats a failed build."""
-        self.environments.forget_failure(environment := self._get_environment_key(key))
+        self.environments.forget_failure(environment := _get_environment_key(key))
         libraries = self._get_libraries(key[0], await self._code_store.get_directory(key))
         await self._get_template(key, environment, libraries)
-
-    def advance_hash_stage(self, key: CodeKey, executor: ExecutorProcess) -> bool:
-        """Return whether `executor` has asked for the next stage, which the further executors of this code get."""
-        if not executor.status.needs_next_hash_stage or executor.hash_request.stage is HashStage.INDEPENDENT:
-            return False
-        request = HashRequest(HashStage(executor.hash_request.stage + 1), executor.status.import_digest)
-        if request.stage > self._hash_requests.get(key, HashRequest()).stage:
-            self._hash_requests[key] = request
-        return True
 
     async def start_executor(self, key: CodeKey, list_keys_in_use: Callable[[], Iterable[CodeKey]]) -> ExecutorProcess:
         user, code = key
         directory = await self._code_store.get_directory(key)
         await self._code_store.evict_directories(list_keys_in_use())
-        hash_request = self._hash_requests.get(key, HashRequest())
-        environment, libraries = self._get_environment_key(key), self._get_libraries(user, directory)
+        environment, libraries = _get_environment_key(key), self._get_libraries(user, directory)
         template = await self._get_template(key, environment, libraries)
-        spare = None if libraries or environment.lock or environment.hash_secret else self._take_spare()
+        spare = None if libraries or self._needs_own_templates(environment) else self._take_spare()
         executor = spare or await self._fork_executor(template, is_spare=False)
-        executor.libraries, executor.hash_request = libraries, hash_request
+        executor.libraries = libraries
         self._assigned = [*self._assigned, executor]
         try:
-            await executor.assign_code(directory.path, user, code.hash_secret)
+            await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
         except ConnectionError as error:  # No user code has run, so the node is at fault.
             self.discard_executor(executor)
             reason = executor.output.take_text().strip().rpartition("\n")[2]
@@ -134,15 +125,18 @@ class ExecutorLauncher:
         declared = MODULES_BY_LIBRARY.keys() & directory.libraries
         return self._libraries_by_imports.setdefault((user, hash(directory.libraries)), declared)
 
-    def _get_environment_key(self, key: CodeKey) -> EnvironmentKey:
-        has_secret = self._hash_requests.get(key, HashRequest()).stage is HashStage.CLIENT
-        return EnvironmentKey(key[0], key[1].requirements, key[1].hash_secret if has_secret else b"")
+    def _needs_own_templates(self, environment: EnvironmentKey) -> bool:
+        return bool(environment.lock) or environment.hash_secret != self._template_hash_secret
 
     async def _get_template(self, key: CodeKey, environment: EnvironmentKey, libraries: set[str]) -> TemplateProcess:
         user, templates = key[0], self.templates
         if templates.isolation is None and self._trusted_users is not None and user not in self._trusted_users:
             raise UnavailableError("the kernel cannot hide this node's keys, and allow_unconfined_executors is false")
-        if environment.lock or environment.hash_secret:
+        if environment.hash_secret and not can_set_hash_secret():
+            raise UnavailableError(
+                "this worker forbids ptrace, and had not joined when the query was submitted: submit it again"
+            )
+        if self._needs_own_templates(environment):
             directory = self._code_store.locate_parent_directory(key)
             templates = await self.environments.get_templates(environment, directory)
         return await templates.get_template(frozenset(libraries))
@@ -179,6 +173,15 @@ class ExecutorLauncher:
             self.discard_executor(executor)
             raise
         return executor
+
+
+def _normalize_secret(hash_secret: bytes) -> bytes:
+    """Return no bytes for the secret of the seed 0, which needs no tracer."""
+    return hash_secret if any(hash_secret) else b""
+
+
+def _get_environment_key(key: CodeKey) -> EnvironmentKey:
+    return EnvironmentKey(key[0], key[1].requirements, _normalize_secret(key[1].hash_secret))
 
 
 async def _remove_executor(executor: ExecutorProcess) -> None:

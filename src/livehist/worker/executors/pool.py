@@ -21,7 +21,7 @@ from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.executor import failures
-from livehist.executor.protocol import FileRequest, HashStage, ReadRemote, RunSpec, TemplateSettings
+from livehist.executor.protocol import FileRequest, ReadRemote, RunSpec, TemplateSettings
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
@@ -69,7 +69,8 @@ class ExecutorPool:
     """Implements `Executors`.
 
     `memory_limit_bytes` bounds what one executor allocates, and `scratch_limit_bytes` its temporary files. An executor
-    that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker.
+    that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker. Code with
+    `template_hash_secret` runs from the templates that start with the pool.
     """
 
     def __init__(
@@ -96,6 +97,7 @@ class ExecutorPool:
         root_directory: RootDirectory | None = None,
         environment_store: EnvironmentStore | None = None,
         preloads_coffea: bool = False,
+        template_hash_secret: bytes = b"",
     ) -> None:
         self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
@@ -134,8 +136,9 @@ class ExecutorPool:
             account_owner=account_owner,
         )
         self._total_scratch_bytes = self._settings.scratch_limit_bytes * max(MIN_SCRATCH_SHARE_COUNT, slot_count)
+        code_store = CodeStore(code_root, fetch_artifacts)
         self._launcher = ExecutorLauncher(
-            self._settings, CodeStore(code_root, fetch_artifacts), environment_store, slot_count, trusted_users
+            self._settings, code_store, environment_store, slot_count, trusted_users, template_hash_secret
         )
         self._idle = IdleExecutors(
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
@@ -246,7 +249,7 @@ class ExecutorPool:
     async def _run_ranges(
         self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
     ) -> RunResult:
-        """Run `ranges` in one executor, and again in another after each eviction or change of template."""
+        """Run `ranges` in one executor, and again in another after each eviction."""
         while True:
             run.set_ranges(ranges)
             if not run.ranges:  # A truncation has released the chunk that was to be split.
@@ -268,9 +271,6 @@ class ExecutorPool:
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
-            if self._launcher.advance_hash_stage((run.user, run.job.code), executor):
-                self._discard_idle_executors(run.job, executor.hash_request.stage)
-                continue
             self._reads.predictor.record_names(run.job, result.column_names)
             self._friend_reader.record_failures(spec, result.failures)
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
@@ -282,9 +282,6 @@ class ExecutorPool:
                     self._reads.schedule_transcoding(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
-
-    def _discard_idle_executors(self, job: Job, stage: HashStage) -> None:
-        self._idle.discard_executors(lambda item, job_id: job_id == job.id and item.hash_request.stage <= stage)
 
     async def _serve_request(
         self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest

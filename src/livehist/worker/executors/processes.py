@@ -53,7 +53,6 @@ class ExecutorProcess:
         self.last_used_at = time.monotonic()
         self.run_count = 0
         self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
-        self.hash_request = protocol.HashRequest()
         self.is_killed = self.is_stopped = False
         self.was_stopped = False  # During the current run.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
@@ -88,11 +87,11 @@ class ExecutorProcess:
                 os.close(descriptor)
         self.template_bytes, self.memory_bytes = self.measure_memory(), 0
 
-    async def assign_code(self, code_directory: Path, user: str, hash_secret: bytes) -> None:
+    async def assign_code(self, code_directory: Path, user: str, has_client_secret: bool) -> None:
         self.scratch_directory = code_directory / protocol.TEMPORARY_DIRECTORY / secrets.token_hex(4)
         self.numba_directory = code_directory / protocol.NUMBA_DIRECTORY
         await self.channel.send(
-            protocol.AssignCode(str(code_directory), str(self.scratch_directory), user, hash_secret, self.hash_request)
+            protocol.AssignCode(str(code_directory), str(self.scratch_directory), user, has_client_secret)
         )
         self._shared_memory_descriptor = await self.channel.receive_descriptor()
         self._segment_table_descriptor = await self.channel.receive_descriptor()

@@ -1,0 +1,65 @@
+"""Reductions of numba's classes and containers, which it does not pickle. Stored queries refer to these functions."""
+
+import sys
+from types import FunctionType
+from typing import Any
+
+
+def _is_instance(value: Any, module_name: str, class_name: str) -> bool:
+    """Do not import numba, which takes a second."""
+    return type(value) is getattr(sys.modules.get(module_name), class_name, None)
+
+
+def is_jitclass(value: Any) -> bool:
+    return _is_instance(value, "numba.experimental.jitclass.base", "JitClassType")
+
+
+def is_jitclass_instance_type(value: Any) -> bool:
+    return _is_instance(value, "numba.core.types.misc", "ClassInstanceType")
+
+
+def is_typed_container(value: Any) -> bool:
+    return _is_instance(value, "numba.typed.typeddict", "Dict") or _is_instance(value, "numba.typed.typedlist", "List")
+
+
+def _rebuild_jitclass(name: str, members: dict[str, Any], field_types: list[tuple[str, Any]]) -> Any:
+    from numba.experimental.jitclass.decorators import jitclass
+
+    return jitclass(type(name, (), members), field_types)
+
+
+def reduce_jitclass(jitclass: Any) -> tuple[Any, ...]:
+    """Its base is the decorated class. That is not pickled, since it could be incomplete in a cycle of references."""
+    prototype = jitclass.__base__
+    members = {name: item for base in reversed(prototype.__mro__[:-1]) for name, item in vars(base).items()}
+    members = {name: item for name, item in members.items() if isinstance(item, FunctionType | property | staticmethod)}
+    members["__module__"] = prototype.__module__
+    return _rebuild_jitclass, (prototype.__name__, members, list(jitclass.class_type.struct.items()))
+
+
+def _get_instance_type(jitclass: Any) -> Any:
+    return jitclass.class_type.instance_type
+
+
+def reduce_instance_type(instance_type: Any) -> tuple[Any, ...]:
+    """A field or signature has such a type. numba's pickle would copy it, and a copy matches no instance."""
+    from numba.extending import as_numba_type
+
+    type_by_class = as_numba_type.lookup
+    return _get_instance_type, (next(key for key, item in type_by_class.items() if item == instance_type),)
+
+
+def _rebuild_typed_container(container_class: Any, keywords: dict[str, Any], items: list[Any]) -> Any:
+    container = container_class(**keywords)
+    for item in items:
+        if hasattr(container, "append"):
+            container.append(item)
+        else:
+            container[item[0]] = item[1]
+    return container
+
+
+def reduce_typed_container(container: Any) -> tuple[Any, ...]:
+    keyword, items = ("lsttype", container) if hasattr(container, "append") else ("dcttype", container.items())
+    keywords = {keyword: container._numba_type_} if container._typed else {}
+    return _rebuild_typed_container, (type(container), keywords, list(items))
