@@ -205,6 +205,9 @@ def test_glob_beside_an_http_root_needs_a_declaration(tmp_path, monkeypatch, req
             else:
                 with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
                     list_names(client, "*.root")
+                copy_file(tmp_path / "local/a[1].root", server.directory / "a[1].root")  # It mirrors every match.
+                with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
+                    list_names(client, "*.root")
 
 
 def test_logical_name_may_have_parent_components(storage, cluster):

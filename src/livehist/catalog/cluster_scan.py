@@ -103,9 +103,10 @@ def _match_names(globs: Mapping[int, str], names: Collection[str]) -> set[tuple[
 
 
 def _check_mirror(root: str, globs: Mapping[int, str], listings: Mapping[str, Listing]) -> None:
-    """Refuse `globs` unless, as far as is known, the unlisted `root` has exactly the matches of the listed roots."""
+    """Refuse `globs` unless the unlisted `root` may be a mirror, and has exactly the matches of the listed roots."""
     listed_matches = set(_list_matches({name: item for name, item in listings.items() if item.supports_globs}))
     indexes = {index for index, _ in listed_matches.symmetric_difference(listings[root].matches)}
+    indexes = indexes if listings[root].has_only_replicas == "inferred" else set(globs)
     raise_problems(
         [
             f"pattern {globs[index]!r} may have further matches under storage root {root}, since HTTP has no directory "
@@ -322,7 +323,7 @@ class ClusterScan:
             names = await self._history.list_registered_names(root)
             matches |= await run_gil_bound(_match_names, wildcard_globs, names)
         await self._add_matches(listings, [(index, glob.escape(name)) for index, name in sorted(matches)], [root])
-        if wildcard_globs and not listings[root].has_only_replicas:
+        if wildcard_globs and listings[root].has_only_replicas is not True:
             await run_gil_bound(_check_mirror, root, wildcard_globs, listings)
             self.unlisted_roots.add(root)
 

@@ -152,7 +152,12 @@ class LocalPlanner:
 
     def _build_roots(self, location_by_name: Mapping[str, str | None]) -> list[StorageRoot]:
         return [
-            StorageRoot(name, location, get_index_directory(self._state_directory, name))
+            StorageRoot(
+                name,
+                location,
+                get_index_directory(self._state_directory, name),
+                has_only_replicas="inferred" if location.lower().startswith(("http://", "https://")) else False,
+            )
             for name, location in location_by_name.items()
             if location is not None
         ]

@@ -46,7 +46,7 @@ class Listing(Struct):
     is_populated: bool = False
     empty_directories: list[str] = []
     outside_matches: list[tuple[int, str]] = []
-    has_only_replicas: bool = False
+    has_only_replicas: bool | Literal["inferred"] = False
 
 
 class FileRequest(NamedTuple):

@@ -20,14 +20,15 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     `name` is unique in the cluster: nodes that declare the same name share one file system.
     `index_directory` holds the basket indexes of the root's files. `data_server_count` is the number of data servers
     behind an XRootD redirector, all of which a glob must reach. `has_only_replicas` declares that a glob needs no file
-    of an HTTP root that is neither under another root nor registered.
+    of an HTTP root that is neither under another root nor registered. The `sites` of a `LocalCluster` cannot declare
+    it, so it is "inferred": a glob is accepted, with a warning, if the root has exactly the other roots' matches.
     """
 
     name: str
     location: str
     index_directory: str | None = None
     data_server_count: int | None = None
-    has_only_replicas: bool = False
+    has_only_replicas: bool | Literal["inferred"] = False
 
     def list_local_paths(self) -> list[str]:
         return [path for path in (self.location, self.index_directory) if path and not is_url(path)]
