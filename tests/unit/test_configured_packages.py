@@ -27,6 +27,7 @@ SOURCE_BY_PACKAGE = {
         def get_year(): return Config.year
     """,
     "stateless": "def configure(year): print(end='')\ndef get_year(): return 2018",
+    "loguru": "def add(path): SINKS.append(open(path, 'w'))\nSINKS = []\ndef get_year(): list(SINKS); return 2018",
 }
 
 
@@ -41,6 +42,7 @@ def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
         def main():
             by_item.configure(2018)
             by_class.Config.configure(2018)
+            loguru.add("run.log")
             process = lambda _: [(item.get_year(), "site-packages" in item.__file__) for item in ({names})]
             print(livehist.run_local(process, "events.root").outputs)
         main()
@@ -48,7 +50,7 @@ def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
-    assert output == f"{[(2018, False)] * 5 + [(2018, True)]}\n"
+    assert output == f"{[(2018, False)] * 5 + [(2018, True)] * 2}\n"
 
 
 def test_module_may_hold_an_object_whose_dict_is_none(project):

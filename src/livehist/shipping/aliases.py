@@ -16,6 +16,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from livehist.outputs.user_instances import is_histogram_class
+from livehist.shipping.output_devices import get_stream_names
 
 SCALAR_TYPES = frozenset({type(None), bool, int, float, complex, str, bytes})
 _CONTAINER_TYPES = (bytearray, ContextVar, deque, dict, list, np.ndarray, set, SimpleNamespace, threading.local)
@@ -77,13 +78,17 @@ def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
 def list_reachable_objects(
     value: Any, *, follows_closures: bool = True, leaf_types: tuple[type, ...] = ()
 ) -> list[Any]:
-    """Return the objects that are reachable from `value` other than through a class, a module, a logger or globals."""
+    """Return the objects that are reachable from `value` other than through a class, module, logger, standard stream or
+    globals.
+    """
     parts: dict[int, Any] = {}
-    level = [value]
+    level, stream_ids = [value], get_stream_names()
     leaf_types += _SHARED_TYPES if follows_closures else (*_SHARED_TYPES, FunctionType)
     while new_parts := {id(item): item for item in level if type(item) not in SCALAR_TYPES and id(item) not in parts}:
         parts |= new_parts
-        holders = (item for item in new_parts.values() if not issubclass(type(item), leaf_types))
+        holders = (
+            item for key, item in new_parts.items() if not (issubclass(type(item), leaf_types) or key in stream_ids)
+        )
         level = gc.get_referents(*map(_select_references, holders))
     return list(parts.values())
 

@@ -34,7 +34,9 @@ from cloudpickle.cloudpickle import (
 from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
 from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.set_restoration import restore_set
 
 CachedFunction: Any = type(functools.cache(len))
@@ -53,11 +55,11 @@ def is_loaded_specially(module_name: str | None) -> bool:
 
 def is_importable(value: Any) -> bool:
     """Return whether `value.__module__` and `value.__qualname__` lead another process to the same definition."""
-    module_name = getattr(value, "__module__", None)
+    module_name = get_defined_attribute(value, "__module__")
     if module_name in (None, "__main__") or is_loaded_specially(module_name):
         return False
     found: Any = sys.modules.get(module_name or "")
-    for name in str(getattr(value, "__qualname__", "")).split("."):
+    for name in str(get_defined_attribute(value, "__qualname__")).split("."):
         found = inspect.getattr_static(found, name, None)
     return found is value
 
@@ -224,6 +226,7 @@ class AnalysisPickler(cloudpickle.Pickler):
         self._reductions = dict(reductions or {})
         for index, generator in enumerate(list_global_generators()):
             self._reductions[id(generator)] = _get_global_generator, (index,)
+        self._reductions |= {key: (getattr, (sys, name)) for key, name in get_stream_names().items()}
         self._source_names: dict[str, str] = {}
         self.sets: list[tuple[Any, Sequence[Any]]] = []  # Each with its members, as they are pickled.
         self.set_reference_counts = Counter[int]()  # By ID.
@@ -300,7 +303,7 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _reduce_archive(value)
         elif _is_plain_set_subclass(type(value)):
             return rebuild_set_subclass, (type(value), list(value)), value.__reduce__()[2]
-        return self._reductions.get(id(value), NotImplemented)
+        return self._reductions.get(id(value)) or reduce_with_attributes(value)
 
     def _record_reference(self, value: Any) -> None:
         self.module_names.add(value.__module__)

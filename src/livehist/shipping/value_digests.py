@@ -22,6 +22,7 @@ import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.numba_objects import is_jitclass
+from livehist.shipping.output_devices import get_stream_names, is_console
 from livehist.shipping.pickling import AnalysisPickler, get_context_values, is_importable, list_global_generators
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
@@ -146,7 +147,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
             return [value.fget if isinstance(value, property) else value.func]
         case np.ndarray() if type(value) is np.ndarray and value.dtype.kind in "biufc":
             return [value.dtype.str, value.shape, xxhash.xxh3_128_digest(value.ravel().data)]
-    if any(value is generator for generator in list_global_generators()):
+    if is_console(value) or any(value is generator for generator in list_global_generators()):
         return []
     if callable(value) and is_importable(value):
         return [value.__module__, value.__qualname__]
@@ -288,6 +289,7 @@ def _hash_parts(
 ) -> bytes:
     """All objects whose parts are None have one digest."""
     digest_by_id: dict[int, tuple[object, bytes]] = {}  # Holding each object keeps its ID unique.
+    digest_by_id |= dict.fromkeys(get_stream_names(), (None, b"stream"))
 
     def hash_value(item: Any, depth: int) -> bytes:
         if type(item) is str:
@@ -299,7 +301,7 @@ def _hash_parts(
         if id(item) not in digest_by_id:
             hasher = xxhash.xxh3_128(_get_type_name(item).encode())
             digest_by_id[id(item)] = item, hasher.digest()  # The digest of a cyclic reference.
-            if isinstance(item, set | frozenset):
+            if issubclass(type(item), set | frozenset):  # `isinstance` raises for a dead `weakref.proxy`.
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
             elif (parts := list_parts(item) if depth < MAX_DEPTH else ()) is None:
                 hasher.reset()
