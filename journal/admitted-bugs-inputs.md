@@ -13,9 +13,12 @@ Earlier entries and the user documents admitted these. A model went through them
 | S2 | URLs under no storage root are read with the worker's credentials | [Fixed](bug-bearer_token_sent_to_any_xrootd_host.md). |
 | B12 | `Runner` skips files for which coffea raises | No bug. With `skipbadfiles`, it also skips a file that lacks the tree. That is documented, warned of and stored with the query. The comparison was not run again. |
 | X24 | Data that is unreachable at submission gives an error, or `skipped_files`, instead of missing ranges | No bug: the entry count of a file that cannot be opened is unknown, so it has no range. The omission is now [stored](bug-skipped_files_not_recorded.md). |
-| X25 | A glob does not find a file that exists only under an HTTP root | [Refused](bug-glob_omits_files_under_http_root.md), unless that root mirrors every match; the call then warns. |
+| X25 | A glob does not find a file that exists only under an HTTP root | [Refused](bug-glob_omits_files_under_http_root.md), unless it is a site of a `LocalCluster` and mirrors every match; the call then warns. |
 | | A refresh does not read a text file list again | [Fixed](bug-refresh_ignores_edited_file_list.md). |
-| | S3 answers 403 for an absent key, which fails registrations | No bug. An expired token gets the same answer, and taking it for absence would drop files and replicas. With `s3:ListBucket`, S3 answers 404; the manual says so. S3 itself was not tried. |
+| | S3 answers 403 for an absent key, which fails registrations | No bug. An expired token gets the same answer, and taking it for absence would drop files and replicas. With `s3:ListBucket`, S3 answers 404; the manual says so. On the S3 gateway of SeaweedFS 4.18, files were registered, queried, verified and refreshed, and a replaced object was refused. Amazon's service was not reachable. |
 | | A query outlasts `unavailable_timeout` while another client holds open an XRootD file that an identical copy has replaced | Not reproduced. With four such files, queries completed in 0.3 s under a storage root and in 0.8 s outside one. A query on the unregistered URLs failed after 6.7 s and named the cause. |
 | | `roots://` and HTTPS were not tried | With XRootD 5.5.3 requiring TLS, a glob was registered, queried, verified and refreshed under a storage root and outside one, and read by `run_local`. The suite's HTTP servers use TLS. |
 | | An optional numeric column of an RNTuple fails `Runner` | [Fixed](bug-optional_column_makes_runner_fail.md), although coffea raises the same error for that file. |
+| | Delphes was not tried | On coffea's sample, 1,209 of 1,217 columns of `DelphesSchema` equal coffea's (first 40 events). The others are `fBits`, which [uproot misreads](reading-as-root-does.md), and `rho`, whose `cosh` rounds differently without AVX-512. Eight TreeMaker, NanoAOD, PFNano and scouting samples, as TTree, RNTuple or Parquet, had no difference. |
+| | autofs was not tried | The test machine's kernel lacks it. |
+| | A server's stored checksum is not compared | [Tried](bug-corruption_before_first_read.md): it cannot tell corruption from a rewrite. |

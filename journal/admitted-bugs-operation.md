@@ -13,7 +13,7 @@ The earlier journal admits these. Each row says what became of it.
 | S3, S4 | A kernel with only one of the two isolation mechanisms, or neither | A limit of that kernel, stated in docs/operator/security.md. |
 | S5 | Executors of one user's environment share /dev/shm | By design: they have one owner. |
 | S6 | The AES-GCM framing of large payloads has had one review | No fault is known. It was not reviewed again. |
-| | Workers under an unprivileged account were not tried | The isolation and limit tests pass under `nobody`. That run found one regression (bug-numba_directory_and_memfd_escape_limits.md). |
+| | Workers under an unprivileged account were not tried | The isolation and limit tests pass under `nobody`. That run found one regression (bug-numba_directory_and_memfd_escape_limits.md). It missed that [forks were not measured](bug-shared_mappings_and_files_reach_twice_the_limit.md); after that fix, the isolation, limit, hidden-path and credential tests passed under `nobody` again (63 tests). |
 | T1, T2 | Runs on separate machines, and the sweep of 100,000 seeds, predate the last fixes | Still true. The sweep of ea5baec failed two seeds, whose causes are fixed ([results](history-checks.md)). |
 
 ## Limits of the tests
