@@ -1,5 +1,7 @@
 """Copies derived files from the sites to the client's machine, through the leader."""
 
+import contextlib
+import fcntl
 import os
 import time
 from collections.abc import Sequence
@@ -103,11 +105,20 @@ def download_files(
 ) -> list[Path]:
     """Continue an interrupted download, or replace an earlier one of `dataset` once all new files are verified.
 
-    Refuse a directory with other or modified files, which a glob would also match.
+    Refuse a directory with other or modified files, which a glob would also match. Downloads to one directory take turns.
     """
-    directory = Path(output_directory).expanduser()
+    (directory := Path(output_directory).expanduser()).mkdir(parents=True, exist_ok=True)
+    with (directory / DOWNLOAD_RECORD_NAME).open("ab") as lock_file, contextlib.ExitStack() as resources:
+        with contextlib.suppress(OSError):  # Lustre has no locks unless it is mounted with them.
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            resources.callback(fcntl.flock, lock_file, fcntl.LOCK_UN)  # A forked child may have the descriptor.
+        return _update_directory(connection, dataset, files, directory, is_published)
+
+
+def _update_directory(
+    connection: LeaderConnection, dataset: str, files: Sequence[FileRecord], directory: Path, is_published: bool
+) -> list[Path]:
     file_by_path = {directory / path: file for path, file in zip(assign_paths(files), files, strict=True)}
-    directory.mkdir(parents=True, exist_ok=True)
     pending, outdated = file_by_path.copy(), dict[Path, bytes]()
     downloaded_files = _list_downloaded_files(directory, dataset)
     known_paths = {*file_by_path, *(path for path, _ in downloaded_files)}
