@@ -6,7 +6,7 @@
   committed blobs that the other lacked.
 - **Cause:** etcd has the disks' IDs by address, and an address without a record passed for a first start.
 - **Fix:** Once every master has had a disk, an unknown disk needs both peers at any address. A disk that etcd knows at a
-  former address takes that record along, and gets a new ID. Each transaction requires the master's own record, so
+  former address takes that record along. Each transaction requires the master's own record, so
   the original commits nothing more, and refuses to start.
 - **Cost:** One more condition in each transaction.
 - **Test:** `tests/cluster/test_external_etcd.py`.

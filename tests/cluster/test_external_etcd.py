@@ -1,5 +1,6 @@
 """Masters that use an etcd cluster which they do not run."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -124,12 +125,12 @@ def test_master_that_has_lost_its_disk_waits_for_both_peers(tmp_path, tls, monke
     assert probed_addresses == ["b:1", "c:1", "b:1", "c:1"]
 
 
-def test_master_that_returns_to_an_earlier_disk_needs_both_peers(tmp_path, tls):
+def test_master_that_returns_to_an_earlier_disk_needs_its_peers(tmp_path, tls):
     addresses = ["a:1", "b:1", "c:1"]
     starts = [*zip(addresses, "abc", strict=True), *(("a:1", name) for name in ("below", "below", "a", "below"))]
     with run_etcd(tmp_path, tls):
         counts = [uvloop.run(count_probes(tls, addresses, address, tmp_path / name)) for address, name in starts]
-    assert counts == [0, 0, 0, 2, 0, 0, 2]
+    assert counts == [0, 0, 0, 2, 0, 1, 2]
 
 
 async def count_probes(tls, addresses, address, disk_path):
@@ -147,7 +148,34 @@ def test_moved_master_needs_both_peers_unless_it_has_its_disk(tmp_path, tls):
     with run_etcd(tmp_path, tls):
         assert uvloop.run(start_masters(["a:1", "b:1", "c:1"], "abc")) == [0, 0, 0]
         assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], ["a", "empty", "c"])) == [0, 2, 0]
-        assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], "abc")) == [0, 0, 0]
+        assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], "abc")) == [0, 2, 0]
+
+
+def test_copy_of_a_disk_needs_both_peers_once_the_other_has_started(tmp_path, tls):
+    def start_master(address, disk_name):
+        (tmp_path / disk_name).mkdir(exist_ok=True)
+        return uvloop.run(count_probes(tls, ["a:1", "b:1", "c:1"], address, tmp_path / disk_name / "id"))
+
+    with run_etcd(tmp_path, tls):
+        assert [start_master(f"{name}:1", name) for name in "abc"] == [0, 0, 0]
+        shutil.copytree(tmp_path / "a", tmp_path / "copy")
+        assert [start_master("a:1", name) for name in ("copy", "copy", "a", "a")] == [0, 0, 2, 0]
+
+
+def test_replaced_master_waits_until_a_peer_lists_it_again(tmp_path, tls, caplog):
+    async def return_master():
+        for address in old_addresses:
+            await count_probes(tls, old_addresses, address, tmp_path / address)
+        await count_probes(tls, ["a:1", "b:1", "z:1"], "z:1", tmp_path / "z:1")
+        task = asyncio.create_task(count_probes(tls, old_addresses, "c:1", tmp_path / "c:1"))
+        while "no longer list c:1" not in caplog.text:
+            assert not (await asyncio.wait([task], timeout=0.05))[0]
+        await count_probes(tls, old_addresses, "a:1", tmp_path / "a:1")
+        await task
+
+    old_addresses = ["a:1", "b:1", "c:1"]
+    with run_etcd(tmp_path, tls):
+        uvloop.run(return_master())
 
 
 def test_master_without_its_disk_needs_both_peers_at_the_upgrade(tmp_path, tls):

@@ -4,8 +4,9 @@ import asyncio
 import logging
 import re
 import secrets
-from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple, Self
 
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS, check_patch_version
@@ -16,10 +17,29 @@ logger = logging.getLogger(__name__)
 
 _ID_KEY = "cluster/v1/id"
 _MASTERS_KEY = "cluster/v1/masters"
-_DISK_PREFIX = "cluster/v1/disks/"  # By address, the random IDs of each master's first and last disk.
+_DISK_PREFIX = "cluster/v1/disks/"  # By address, each master's first and last `_Disk`.
 _ELECTION_PREFIX = "election/"  # It is empty until a master has served.
 _RETRY_INTERVAL_SECONDS = 2.0
 _LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
+
+
+class _Disk(NamedTuple):
+    """Each start is counted on the disk and then in etcd, so a copy has a lower `start_count` after the next one."""
+
+    id: bytes
+    start_count: int
+
+    @classmethod
+    def parse(cls, text: bytes) -> Self:
+        """Version 1 has only the ID."""
+        disk_id, _, count = text.partition(b":")
+        return cls(disk_id, int(count) if count.isdigit() else 0)
+
+    def encode(self) -> bytes:
+        return b"%b:%d" % self
+
+    def is_continued_by(self, disk: "_Disk | None") -> bool:
+        return disk is not None and disk.id == self.id and disk.start_count >= self.start_count
 
 
 class ExternalEtcdStore:
@@ -36,7 +56,7 @@ class ExternalEtcdStore:
         self._id_path = id_path
         self._disk_id_path = id_path.with_name(id_path.name + "-disk")
         self._id = id_path.read_bytes() if id_path.exists() else None
-        self._disk_entry: dict[str, bytes] = {}
+        self._disk_entries: dict[str, bytes] = {}
 
     async def open(
         self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
@@ -63,7 +83,7 @@ class ExternalEtcdStore:
         return {key.removeprefix(self._prefix): value for key, value in entries.items()}
 
     async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
-        conditions = {**conditions, **self._disk_entry, _ID_KEY: self._id}
+        conditions = {**conditions, **self._disk_entries, _ID_KEY: self._id}
         return await self._store.transact(self._add_prefix(conditions), self._add_prefix(writes))
 
     async def close(self) -> None:
@@ -105,71 +125,80 @@ class ExternalEtcdStore:
                 f"{self._id_path} is missing, but key_prefix {self._prefix!r} has the records of this sole master; "
                 f"mount or restore {self._id_path.parent}, or choose another key_prefix to start an empty cluster"
             )
-        disk_entry = await self._identify_disk(master_addresses, address, probe_master)
+        disk_entries = await self._identify_disk(master_addresses, address, address in stored_addresses, probe_master)
         if self._id is None:
             write_file(self._id_path, [stored_id])
         self._id = stored_id
-        await self.transact({}, masters_entry | disk_entry)
-        self._disk_entry = disk_entry
+        await self.transact({}, masters_entry | disk_entries)
+        self._disk_entries = {key: value for key, value in disk_entries.items() if value}
 
     async def _identify_disk(
-        self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
-    ) -> dict[str, bytes]:
-        """Return the new record of this master's disks, once it may use the present one."""
-        ids_by_address = await self._read_disk_ids(master_addresses)
-        disk_id = self._disk_id_path.read_bytes() if self._disk_id_path.exists() else None
-        known_ids, new_id = ids_by_address.get(address, []), secrets.token_hex(16).encode()
-        old_addresses = [item for item in ids_by_address.keys() - master_addresses if disk_id in ids_by_address[item]]
-        if self._id is not None and disk_id is not None and old_addresses:
-            # A moved disk gets a new ID, so that its original cannot serve. Until the file has it, both are valid.
-            deletions = dict.fromkeys(_DISK_PREFIX + item for item in old_addresses)
-            await self.transact({}, deletions | {_DISK_PREFIX + address: b" ".join([disk_id, new_id])})
-            disk_id, known_ids = None, []
-        elif self._id is None or disk_id not in (None, *known_ids):
-            if len(master_addresses) == 1 and self._id is not None and any(ids_by_address.values()):
+        self,
+        master_addresses: Sequence[str],
+        address: str,
+        is_listed: bool,
+        probe_master: Callable[[str], Awaitable[object]],
+    ) -> dict[str, bytes | None]:
+        """Return the changes of the disks' records, once this master may use its present disk."""
+        disks_by_address = await self._read_disks(master_addresses)
+        disk = _Disk.parse(self._disk_id_path.read_bytes()) if self._disk_id_path.exists() else None
+        known_disks, deletions = disks_by_address.get(address, []), dict[str, bytes | None]()
+        for old_address, disks in disks_by_address.items() if not (is_listed and known_disks) else ():
+            if old_address not in master_addresses and disks and disks[-1].is_continued_by(disk):
+                known_disks, deletions = disks, {_DISK_PREFIX + old_address: None}
+        if disk and not (is_listed or deletions) and known_disks:
+            raise UnavailableError(f"the other masters no longer list {address}; stop this one if it was replaced")
+        is_first, is_last = (bool(known_disks) and known_disks[index].is_continued_by(disk) for index in (0, -1))
+        if self._id is None or not (disk is None or is_last):
+            if len(master_addresses) == 1 and self._id is not None and any(disks_by_address.values()):
                 raise InvalidRequestError(
-                    f"{self._id_path.parent} is not the disk that this sole master has last used, perhaps at another "
-                    f"address. Use that disk, or delete {self._disk_id_path.name} to give up its later results"
+                    f"{self._id_path.parent} is not the disk that this sole master has last used, or is an old copy. "
+                    f"Use that disk, or delete {self._disk_id_path.name} to give up its later results"
                 )
-            await self._check_peers(master_addresses, address, ids_by_address.keys(), probe_master)
-        if disk_id is None:
-            try:
-                write_file(self._disk_id_path, [disk_id := new_id])
-            except OSError as error:
-                if self._id is None or self._disk_id_path.exists():
-                    raise
-                logger.warning("cannot write %s; the next start tries again: %s", self._disk_id_path, error)
-                return {}  # The disk of an earlier release stays without an ID.
-        return {_DISK_PREFIX + address: b" ".join([*known_ids[:1], disk_id])}
+            # Once as many masters have had a disk as there are, a new address is that of a moved one.
+            is_complete = len(disks_by_address) >= len(master_addresses)
+            if address in (addresses := [item for item in master_addresses if is_complete or item in disks_by_address]):
+                addresses.remove(address)
+                await self._check_peers(addresses, is_first and self._id is not None, probe_master)
+        new_disk = _Disk(secrets.token_hex(16).encode(), 0)
+        if disk and (is_first or is_last):
+            new_disk = _Disk(disk.id, disk.start_count + 1)
+        try:
+            write_file(self._disk_id_path, [new_disk.encode()])
+            disk = new_disk
+        except OSError as error:
+            if self._id is None:
+                raise
+            logger.warning("cannot write %s; the next start tries again: %s", self._disk_id_path, error)
+        if disk is None:  # That of an earlier release stays without an ID.
+            return {}
+        first_disk = known_disks[0] if known_disks and not is_first else disk
+        return deletions | {_DISK_PREFIX + address: first_disk.encode() + b" " + disk.encode()}
 
-    async def _read_disk_ids(self, master_addresses: Sequence[str]) -> dict[str, list[bytes]]:
+    async def _read_disks(self, master_addresses: Sequence[str]) -> dict[str, list[_Disk]]:
         """Return them by address. The masters of an earlier release have had disks without IDs."""
         has_served = bool(await self.get_prefix(_ELECTION_PREFIX))  # A master records its disk before it serves.
         if not (entries := await self.get_prefix(_DISK_PREFIX)) and has_served:
             entries = {_DISK_PREFIX + address: b"" for address in master_addresses}
             await self.transact(dict.fromkeys(entries), entries)
-        return {key.removeprefix(_DISK_PREFIX): value.split() for key, value in entries.items()}
+        return {key.removeprefix(_DISK_PREFIX): list(map(_Disk.parse, value.split())) for key, value in entries.items()}
 
     async def _check_peers(
-        self,
-        master_addresses: Sequence[str],
-        address: str,
-        known_addresses: Set[str],
-        probe_master: Callable[[str], Awaitable[object]],
+        self, peer_addresses: Sequence[str], is_one_enough: bool, probe_master: Callable[[str], Awaitable[object]]
     ) -> None:
         """A master with another disk needs its peers, since two mount points must not be a majority.
 
-        Once as many masters have had a disk as there are, a new address is that of a moved one.
+        One is enough for a return to the first disk, so that it does not wait for a peer that waits for it.
         """
-        if len(known_addresses) >= len(master_addresses):
-            known_addresses = set(master_addresses)
-        peer_addresses = [item for item in master_addresses if item in known_addresses and item != address]
-        for peer_address in peer_addresses if address in known_addresses else ():
+        for peer_address in peer_addresses:
             try:
                 await probe_master(peer_address)
+                if is_one_enough:
+                    return
             except UnavailableError as error:
-                raise UnavailableError(
-                    f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
-                    f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
-                    f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
-                ) from error
+                if not is_one_enough or peer_address == peer_addresses[-1]:
+                    raise UnavailableError(
+                        f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
+                        f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
+                        f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
+                    ) from error
