@@ -27,7 +27,7 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | A failover between a publication and `complete`, with a second writer | [Fixed](bug-republication_overrides_later_version.md). |
 | Archiving races with `resume()` | Not a bug, by reading: archiving holds the query's lock, and a request that holds the old object is repeated. |
 | A failed read of a table of URL indexes lets its blobs be collected | Only a cache is lost: an executor without an index parses the file. |
-| A lost index changes promoted types | [Fixed](bug-lost_index_changes_promoted_types.md) for a power loss. An index that is deleted by hand before the publication still has that effect. |
+| A lost index changes promoted types | [Fixed](bug-lost_index_changes_promoted_types.md). |
 | etcd releases with known faults are accepted | Those that can lose data [are refused](bug-accepted_etcd_release_cannot_load_records.md). Those with stale reads after a pause are not, since that would refuse Debian's. A deposed leader that such a read misleads still cannot commit, and deletes no derived file of a later term. It could serve one old view. |
 | A leftover `disk-is-current` or `force-new-cluster` | [Fixed](bug-leftover_recovery_file_discards_commits.md). |
 | A lost manifest blocks every drain | [Fixed](bug-lost_manifest_blocks_drains.md). |
@@ -39,7 +39,7 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | Empty metadata whose first term commits nothing passes for upgraded | Fixed: its records decide, and not its term (`tests/unit/test_history.py`). |
 | The first start after an upgrade is on empty disks | The nodes have no ID yet, so they adopt the empty cluster's and then refuse the real one. Nothing is deleted, and the remedy in the message works. |
 | An empty disk hears a peer of another cluster first | By reading, it may keep that ID and wait. Its log names the cause, and it has no data to lose. |
-| Masters of an external etcd that were moved to new addresses | Not tried. By reading, their first start skips the check of their disks. |
+| Masters of an external etcd that were moved to new addresses | [Fixed](bug-moved_external_etcd_master_skips_disk_check.md). |
 | A master that is upgraded on a full disk | Not tried. By reading, it deletes no blob until it has space to store etcd's cluster ID. |
 | NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |

@@ -4,5 +4,5 @@
 - **Symptom:** Not observed. A list that was empty in a whole part would count as float64, and make the integers of
   other parts floats.
 - **Cause:** Only the part's stored index says that a column has no type, and indexes were not flushed.
-- **Fix:** An index with such columns is flushed with its file.
-- **Test:** `tests/unit/test_derived_store.py`.
+- **Fix:** Flushing such an index helped only against a power loss. Now [the part's record has those columns](bug-moved_state_directory_changes_types_of_resumed_skim.md).
+- **Test:** `tests/unit/test_stored_parts.py`.

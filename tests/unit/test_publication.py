@@ -8,7 +8,8 @@ from pyroaring import BitMap
 from livehist.catalog.derived import Product, group_small_parts
 from livehist.master.derived.placement import Placement, StoreNode
 from livehist.master.derived.publication import Publication
-from livehist.model.derived import DerivedPart, Encoding, Target
+from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, Encoding, Target
+from livehist.model.derived_messages import CombineParts
 from livehist.model.files import FileRecord
 from tests.unit.derived_fakes import FakeStores, build_type_key
 from tests.unit.scheduling_fakes import build_job
@@ -170,6 +171,20 @@ def test_part_that_an_earlier_release_saved_with_other_columns_is_recomputed(old
     publication = stores.start_publication(files, [build_type_key(b"int64", old_names)[:16], build_type_key(b"int64")])
     stores.advance(10)
     assert stores.recomputed_ranks == expected_ranks
+    assert has_intact_files(stores, publication)
+
+
+def test_part_that_an_executor_cannot_convert_is_recomputed(monkeypatch):
+    def write_part(request, root):
+        is_outdated = isinstance(request, CombineParts) and not request.parts[0].promotion_key
+        return f"cannot combine: {OUTDATED_PART_ERROR}" if is_outdated else original_write(request, root)
+
+    stores = FakeStores("a0 a1")
+    original_write, files = stores._write_part, [stores.write_file("a0 a1", rank) for rank in range(2)]
+    monkeypatch.setattr(stores, "_write_part", write_part)
+    publication = stores.start_publication(files, [build_type_key(b"int64")[:16], build_type_key(b"int64")])
+    stores.advance(10)
+    assert stores.recomputed_ranks == [0]
     assert has_intact_files(stores, publication)
 
 

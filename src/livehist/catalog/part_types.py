@@ -1,43 +1,20 @@
 """Gives all files of a derived data set one schema, whichever chunks were empty or inferred other types."""
 
-import functools
 from collections import defaultdict
 from collections.abc import Sequence
 
-import msgspec
-import xxhash
 from msgspec.structs import replace
 
-from livehist.events.index.file_index import FileIndex
-from livehist.model.codec import encode
-from livehist.model.derived import DerivedPart, Encoding
-
-_DIGEST_BYTES = 8
-
-
-@functools.lru_cache(maxsize=1024)
-def _is_boolean(form_json: str) -> bool:
-    form = msgspec.json.decode(form_json)
-    return form.get("primitive") == "bool" and not form.get("inner_shape")
-
-
-def compute_type_key(index: FileIndex) -> bytes:
-    """Return hashes of the column names, of their types, and of the types of those that are not plain booleans.
-
-    Files of different periods differ mostly in their trigger flags, which need no promotion. An earlier release wrote
-    only the first two hashes. None depends on how the columns are stored.
-    """
-    schema = index.get_schema()
-    types = [(branch.name, branch.form, branch.counter) for branch in schema.branches]
-    promotable_types = [item for item in types if not _is_boolean(item[1])]
-    items = sorted(schema.names), (types, index.untyped_names), (promotable_types, index.untyped_names)
-    return b"".join(xxhash.xxh3_64_digest(encode(item)) for item in items)
+from livehist.model.derived import TYPE_DIGEST_BYTES, DerivedPart, Encoding
 
 
 def list_outdated_parts(parts: Sequence[DerivedPart]) -> list[DerivedPart]:
-    """Return the parts of an earlier release whose columns no new part has. That release may name them otherwise."""
-    new_keys = {_get_name_key(part) for part in parts if _get_promotion_key(part)[1]}
-    return [part for part in parts if new_keys and part.encoding and _get_name_key(part) not in new_keys]
+    """Return the parts of release 188a457 whose columns no new part has, if that release has written them wrongly."""
+    new_parts = [part for part in parts if part.encoding and part.promotion_key]
+    if not any(part.notes is None or part.notes.is_revised for part in new_parts):
+        return []
+    new_keys = set(map(_get_name_key, new_parts))
+    return [part for part in parts if part.encoding and _get_name_key(part) not in new_keys]
 
 
 def omit_empty_parts(parts: list[DerivedPart]) -> list[DerivedPart]:
@@ -46,11 +23,11 @@ def omit_empty_parts(parts: list[DerivedPart]) -> list[DerivedPart]:
 
 
 def _get_name_key(part: DerivedPart) -> tuple[Encoding | None, bytes]:
-    return part.encoding, part.type_key[:_DIGEST_BYTES]
+    return part.encoding, part.type_key[:TYPE_DIGEST_BYTES]
 
 
 def _get_promotion_key(part: DerivedPart) -> tuple[Encoding | None, bytes]:
-    return part.encoding, part.type_key[2 * _DIGEST_BYTES :]
+    return part.encoding, part.promotion_key
 
 
 class TypeTemplates:

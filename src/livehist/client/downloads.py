@@ -105,7 +105,7 @@ def download_files(
 ) -> list[Path]:
     """Continue an interrupted download, or replace an earlier one of `dataset` once all new files are verified.
 
-    Refuse a directory with other or modified files, which a glob would also match. Downloads to one directory take turns.
+    Refuse a directory with other or modified files, which a glob would also match. Concurrent calls take turns.
     """
     (directory := Path(output_directory).expanduser()).mkdir(parents=True, exist_ok=True)
     with (directory / DOWNLOAD_RECORD_NAME).open("ab") as lock_file, contextlib.ExitStack() as resources:

@@ -7,7 +7,7 @@ import functools
 import gc
 import io
 import os
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -22,16 +22,16 @@ from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.file_index import FileIndex
-from livehist.events.reader import EventReader
 from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
 from livehist.executor.row_files import build_stored_name, encode_table
-from livehist.executor.row_tables import Table, build_table, read_table
+from livehist.executor.row_tables import Table, build_table
 from livehist.executor.sources import MemorySource, ReadChannel
+from livehist.executor.stored_parts import StoredParts
 from livehist.executor.table_promotion import concatenate_tables, have_equal_schemas
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
-from livehist.model.derived import BLOCK_BYTES, Encoding, Target, split_blocks
+from livehist.model.derived import BLOCK_BYTES, ColumnNotes, DerivedPart, Encoding, Target, split_blocks
 from livehist.model.derived_values import SelectedEntries, StoredRows
 from livehist.model.entries import encode_entries, list_entries
 from livehist.outputs.derived import EntryList, Rows
@@ -137,26 +137,20 @@ class DerivedOutputs:
                 self._send_file(blocks, SealFile(self._position, target, os.path.relpath(path, directory)))
             path.unlink()
 
-    def combine_parts(self, target: Target, encoding: Encoding, open_part: OpenFriend) -> None:
-        """Write the rows of the first friends of the chunk's file to one file, with the types of the remaining ones.
+    def combine_parts(self, target: Target, parts: Sequence[DerivedPart], open_part: OpenFriend) -> None:
+        """Write the rows of the first `parts` to one file, with the types of the remaining ones, which have no rows.
 
-        Those have no rows. A single part that has these types already is not written again.
+        A single part that has these types and the current layout already is not written again.
         """
-        reader, files = EventReader(), [part.file for part in self._chunk.file.friends]
-
-        def read_part(position: int, row_count: int) -> Table:
-            source, file = open_part(position), files[position]
-            if row_count:  # It may be at another site, so it is read whole, not column by column.
-                source = MemorySource(source.read_ranges([(0, file.size)])[0], source.read_index())
-            return read_table(reader.open_chunk(source, file, 0, row_count))
-
-        part_count = max(1, sum(file.entry_count > 0 for file in files))
-        templates = [read_part(position, 0) for position in range(part_count, len(files))]
-        if part_count == 1 and have_equal_schemas(table := read_part(0, 0), concatenate_tables([table], templates)):
+        stored, part_count = StoredParts(parts, open_part), max(1, sum(part.file.entry_count > 0 for part in parts))
+        templates = [item for item in map(stored.read_template, range(part_count, len(parts))) if item is not None]
+        table = stored.read_part(0, 0) if part_count == 1 else None
+        if table and not table.counted_names and have_equal_schemas(table, concatenate_tables([table], templates)):
             self._channel.call_daemon(DeclareTarget(self._position, target))
             return
-        tables = [read_part(position, files[position].entry_count) for position in range(part_count)]
-        self._store_table(target, encoding, concatenate_tables(tables, templates))
+        tables = [stored.read_part(position, parts[position].file.entry_count) for position in range(part_count)]
+        assert parts[0].encoding is not None
+        self._store_table(target, parts[0].encoding, concatenate_tables(tables, templates))
 
     def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
         target, records = Target(rows.kind, rows.name, self._chunk.dataset, rows.replace), rows.records
@@ -200,10 +194,13 @@ class DerivedOutputs:
         index = build_index(SourceFile(read_ranges, len(content), target.name), encoding.tree, b"")
         _check_index(index, table, encoding)
         untyped_names = tuple(build_stored_name(name, encoding) for name in table.list_untyped_names())
-        index = replace(index, untyped_names=untyped_names, omitted_columns=table.omitted_columns)
+        omitted_columns = tuple((name, *item) for name, item in table.omitted_columns.items())
+        notes = ColumnNotes(untyped_names, omitted_columns, table.counted_names, table.is_revised)
+        index = replace(index, untyped_names=untyped_names)
         label = "part.parquet" if encoding.format == "parquet" else "part.root"
         self._send_file(
-            read_ranges(split_blocks(len(content))), SealFile(self._position, target, label, encoding, index)
+            read_ranges(split_blocks(len(content))),
+            SealFile(self._position, target, label, encoding, index, notes=notes),
         )
 
     def _send_file(self, blocks: Iterable[Buffer], request: SealFile) -> None:

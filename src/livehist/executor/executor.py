@@ -46,7 +46,7 @@ from livehist.executor.stored_numbers import RunRange, StoredNumberGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
-from livehist.model.derived import Encoding, Target
+from livehist.model.derived import DerivedPart, Target
 from livehist.model.metadata import decode_metadata
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
 from livehist.outputs.partial import Partial
@@ -222,7 +222,9 @@ class Executor:
             total.add_split_chunk(part_sum)
         return True
 
-    def _combine_parts(self, chunk: Chunk, combination: tuple[Target, Encoding], total: RunSum) -> ChunkFailure | None:
+    def _combine_parts(
+        self, chunk: Chunk, combination: tuple[Target, tuple[DerivedPart, ...]], total: RunSum
+    ) -> ChunkFailure | None:
         try:
             open_part = self._sources.select_chunk(0).open_friend
             DerivedOutputs(self._read_channel, 0, chunk).combine_parts(*combination, open_part)

@@ -9,7 +9,7 @@ from livehist.errors import ReadError
 from livehist.events.index.block_ranges import BlockRequest
 from livehist.events.index.file_index import FileIndex
 from livehist.model.chunks import Chunk
-from livehist.model.derived import Encoding, Target
+from livehist.model.derived import ColumnNotes, Encoding, Target
 from livehist.model.queries import ChunkFailure, Job, Usage
 from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
 
@@ -177,7 +177,7 @@ class DeclareTarget(Struct, frozen=True, array_like=True, tag=True):
 
 
 class SealFile(DeclareTarget, frozen=True):
-    """The appended blocks are one file of `target`. A file of rows has `encoding` and `index`.
+    """The appended blocks are one file of `target`. A file of rows has `encoding`, `index` and `notes`.
 
     If the executor has split the chunk, `part_start` is the first entry of the part that wrote the file.
     """
@@ -186,6 +186,7 @@ class SealFile(DeclareTarget, frozen=True):
     encoding: Encoding | None = None
     index: FileIndex | None = None
     part_start: int = 0
+    notes: ColumnNotes | None = None
 
 
 WriteRequest = AppendBlock | DeclareTarget | SealFile

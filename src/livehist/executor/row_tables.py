@@ -21,12 +21,14 @@ _STRING_KINDS = ("string", "bytestring", "char", "byte")
 class Table(NamedTuple):
     """`counters` names the counter branch of each list column that is known to share its sizes with others.
 
-    See `FileIndex` for `omitted_columns`.
+    See `FileIndex` for `omitted_columns`, and `ColumnNotes` for `counted_names` and `is_revised`.
     """
 
     columns: Columns
     counters: dict[str, str]
     omitted_columns: dict[str, tuple[str, bool]]
+    counted_names: tuple[str, ...] = ()
+    is_revised: bool = False
 
     @property
     def row_count(self) -> int:
@@ -77,6 +79,10 @@ def _has_default_values(layout: Content, field: str, original_field: str) -> boo
     )
 
 
+def _find_original(layout: Content, collection: str, field: str) -> str | None:
+    return parse_original_field(layout[field].purelist_parameter("__doc__"), collection, field)
+
+
 def _omit_computed_fields(
     layout: Content, collection: str, is_renamed: bool, omitted_columns: dict[str, tuple[str, bool]]
 ) -> Content:
@@ -84,10 +90,7 @@ def _omit_computed_fields(
 
     Those are valid only within their chunk.
     """
-    originals = {
-        field: parse_original_field(layout[field].purelist_parameter("__doc__"), collection, field)
-        for field in layout.fields
-    }
+    originals = {field: _find_original(layout, collection, field) for field in layout.fields}
     fields = [field for field, original in originals.items() if original is None or not field.endswith("G")]
     if not is_renamed and (stored_field := next((field for field in fields if originals[field] is None), None)):
         for field in fields.copy():
@@ -97,7 +100,7 @@ def _omit_computed_fields(
     return layout[fields]
 
 
-def _count_items(layout: Content) -> Content:
+def count_items(layout: Content) -> Content:
     return ak.values_astype(ak.num(layout), np.int32, highlevel=False)
 
 
@@ -109,6 +112,8 @@ class _Flattener(NamedTuple):
     column_names: set[str]
     free_counters: set[str]  # The source's counters that are not among `column_names`.
     omitted_columns: dict[str, tuple[str, bool]]
+    counted_names: list[str]
+    assigned_fields: list[str]  # Those that the schema would compute otherwise.
 
     def iter_branches(
         self, name: str, layout: Content, counter: str | None
@@ -120,16 +125,21 @@ class _Flattener(NamedTuple):
             collection = name  # A selection of fields, or `ak.zip`, drops the name but keeps coffea's descriptions.
         if collection in self.collections:
             layout = _omit_computed_fields(layout, collection, name != collection, self.omitted_columns)
+            if name == collection:
+                self.assigned_fields.extend(
+                    field for field in layout.fields if _find_original(layout, name, field) is not None
+                )
         is_weight_list = not layout.fields and layout.purelist_parameter("__doc__") is not None and layout.is_list
         if is_weight_list and f"n{name}" in self.free_counters:  # NanoEvents hide the counter of `PSWeight`, too.
-            yield (counter := f"n{name}"), _count_items(layout), None
+            self.counted_names.append(name)
+            yield (counter := f"n{name}"), count_items(layout), None
         if not layout.fields or not (self.flattens_all or (name == collection and name in self.collections)):
             yield name, layout, counter
             return
         item_type = (layout.content if layout.is_option else layout).form.type
         if counter is None and isinstance(item_type, ak.types.ListType):
             counter = find_unused_name(f"n{name}", self.column_names)
-            yield counter, _count_items(layout[layout.fields[0]]), None
+            yield counter, count_items(layout[layout.fields[0]]), None
         for field in layout.fields:
             yield from self.iter_branches(f"{name}_{field}", layout[field], counter)
 
@@ -153,7 +163,7 @@ def build_table(records: ak.Array, source: ChunkColumns, flattens_records: bool)
     collections = {name.partition("_")[0] for name in source.branch_names if "_" in name}
     table, free_counters = Table({}, {}, {}), {f"n{name}" for name in layouts}.intersection(source.branch_names)
     flattener = _Flattener(
-        collections, flattens_records, set(layouts), free_counters - layouts.keys(), table.omitted_columns
+        collections, flattens_records, set(layouts), free_counters - layouts.keys(), table.omitted_columns, [], []
     )
     for field, layout in layouts.items():
         for name, branch, counter in flattener.iter_branches(field, layout, source_counters.get(field)):
@@ -162,7 +172,10 @@ def build_table(records: ak.Array, source: ChunkColumns, flattens_records: bool)
             table.columns[name] = ak.Array(_remove_parameters(branch.to_packed()))
             if counter is not None:
                 table.counters[name] = counter
-    return table
+    is_read_otherwise = source.file_schema.has_revised_types or source.index.is_parquet
+    has_brackets = flattens_records and any("[" in name or "]" in name for name in table.columns)
+    is_revised = bool(flattener.assigned_fields) or is_read_otherwise or has_brackets
+    return table._replace(counted_names=tuple(flattener.counted_names), is_revised=is_revised)
 
 
 def _restore_unknown_type(layout: Content, **_: Any) -> Content | None:
@@ -176,9 +189,16 @@ def _restore_unknown_type(layout: Content, **_: Any) -> Content | None:
     return ak.contents.EmptyArray() if is_placeholder else None
 
 
-def read_table(columns: ChunkColumns) -> Table:
+def restore_unknown_types(column: ak.Array) -> ak.Array:
+    """Undo the storage of `unknown` as float64, where `column` has no such value."""
+    return ak.transform(_restore_unknown_type, column)
+
+
+def read_table(
+    columns: ChunkColumns, untyped_names: Sequence[str], omitted_columns: dict[str, tuple[str, bool]]
+) -> Table:
     """Return the table from which a derived file was written."""
     arrays = {name: columns.read_column(name) for name in columns.branch_names}
-    for name in arrays.keys() & columns.index.untyped_names:
-        arrays[name] = ak.transform(_restore_unknown_type, arrays[name])
-    return Table(arrays, find_counters(columns.schema, columns.branch_names), columns.index.omitted_columns)
+    for name in arrays.keys() & untyped_names:
+        arrays[name] = restore_unknown_types(arrays[name])
+    return Table(arrays, find_counters(columns.schema, columns.branch_names), omitted_columns)

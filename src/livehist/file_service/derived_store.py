@@ -119,8 +119,6 @@ class _DirectoryUpload:
             file = describe_file(
                 str(path), name, parse_tree_name(name), self._root.index_directory, indexer=adopt_index
             )
-        if index.untyped_names or index.omitted_columns:  # A promotion needs them, and the file does not have them.
-            IndexStore(str(path), parse_tree_name(name), self._root.index_directory).sync()
         return replace(file, replicas=(self._root.name,))
 
 

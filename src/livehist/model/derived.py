@@ -22,6 +22,8 @@ MAX_NAME_LENGTH = 200
 MAX_LABEL_LENGTH = 200  # After quoting. With its prefix, it must fit in a file name.
 BLOCK_BYTES = 8 << 20  # Files are written, copied and downloaded in blocks of this size.
 REFERENCE_BYTES = 250  # The typical encoded size of a `DerivedPart`.
+TYPE_DIGEST_BYTES = 8  # Of each hash in a `type_key`.
+OUTDATED_PART_ERROR = "the part has the layout of a release before 188a457"
 
 FileFormat = Literal["rntuple", "ttree", "parquet"]
 Compression = Literal["zstd", "lz4", "zlib", "lzma", "none"]
@@ -53,11 +55,23 @@ class Target(Struct, frozen=True, array_like=True, order=True):
     replace: bool = False
 
 
+class ColumnNotes(Struct, frozen=True, array_like=True):
+    """What a promotion must know of a part, and its file does not say. See `FileIndex` for the first two.
+
+    Release 188a457 omitted the counters of the lists `counted_names`. With `is_revised`, it wrote columns wrongly.
+    """
+
+    untyped_names: tuple[str, ...] = ()
+    omitted_columns: tuple[tuple[str, str, bool], ...] = ()
+    counted_names: tuple[str, ...] = ()
+    is_revised: bool = False
+
+
 class DerivedPart(Struct, frozen=True, array_like=True):
     """A file that is durable in each of its replicas. It was computed from entry `start` on of the chunk with `rank`.
 
     `source_key` is the content key of the chunk's file. Parts with equal `encoding` and `type_key` can be combined;
-    a file of the output directory has neither.
+    a file of the output directory has neither. Partials before version 4 have no `notes`.
     """
 
     file: FileRecord
@@ -66,6 +80,12 @@ class DerivedPart(Struct, frozen=True, array_like=True):
     source_key: bytes
     encoding: Encoding | None = None
     type_key: bytes = b""
+    notes: ColumnNotes | None = None
+
+    @property
+    def promotion_key(self) -> bytes:
+        """The last hash of `compute_type_key`, which is empty up to release 188a457."""
+        return self.type_key[2 * TYPE_DIGEST_BYTES :]
 
 
 # A target whose chunks have selected no rows has no parts.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
-from livehist.model.derived import Encoding, JobTag, Target, check_target_name
+from livehist.model.derived import DerivedPart, JobTag, Target, check_target_name
 from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 
@@ -100,7 +100,7 @@ class QueryOptions(Struct, frozen=True):
 class Job(Struct, frozen=True):
     """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query.
 
-    With a `combination`, an executor does not run the analysis, but joins the friends of a chunk's file into one file.
+    With a `combination`, an executor does not run the analysis, but joins those parts, the friends of a chunk's file.
     `tag` becomes part of the names of its derived files.
     """
 
@@ -110,7 +110,7 @@ class Job(Struct, frozen=True):
     code: Code
     options: QueryOptions
     metadata_by_dataset: dict[str, dict[str, Any]]
-    combination: tuple[Target, Encoding] | None = None
+    combination: tuple[Target, tuple[DerivedPart, ...]] | None = None
     tag: JobTag = JobTag()
 
 

@@ -5,7 +5,6 @@ import logging
 import os
 import struct
 import uuid
-from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -13,7 +12,6 @@ import xxhash
 
 from livehist.events.cache.lru_cache import LruCache
 from livehist.model.codec import Buffer
-from livehist.system.durable_files import sync_path
 
 INDEX_FORMAT_VERSION = 1
 MAX_UNSTORED_BYTES = 64 << 20
@@ -93,11 +91,6 @@ class IndexStore:
             with contextlib.suppress(OSError), open(self._path, "rb", buffering=0) as file:
                 stored = decode_record(file.read(), StoredIndex)
         return stored
-
-    def sync(self) -> None:
-        """Make the saved index survive a power loss, or raise `OSError`."""
-        for path in () if self._path is None else (Path(self._path), *Path(self._path).parents[:3]):
-            sync_path(path)
 
     def delete(self) -> None:
         if self._path is not None:

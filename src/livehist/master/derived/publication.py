@@ -14,7 +14,7 @@ from livehist.master.derived.audit import Audit, Copy, ReplicasByName
 from livehist.master.derived.placement import MIN_COPY_COUNT
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.model.chunks import Chunk, ChunkPlan
-from livehist.model.derived import DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
+from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
 from livehist.model.derived_messages import CombineParts, RecomputeChunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import Job
@@ -90,6 +90,7 @@ class Publication:
         self._groups_by_name: dict[str, list[PartGroup]] = {}
         self._combined_files: dict[PartGroup, FileRecord | None] = {}
         self._promotion_errors: dict[PartGroup, str] = {}
+        self._outdated_parts: list[DerivedPart] = []  # Those that an executor could not convert.
         self._failure_counts: Counter[str] = Counter()  # Of the attempts of all tasks, by root.
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
         self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
@@ -135,6 +136,11 @@ class Publication:
         """`result` has the new parts, or is an error message."""
         task.running_roots.discard(root)
         if task not in self.started_tasks:
+            return
+        if isinstance(result, str) and task.group and OUTDATED_PART_ERROR in result:
+            self._outdated_parts += task.group.parts
+            self._progressed_at = now
+            self.started_tasks.remove(task)
             return
         if isinstance(result, str):
             task.next_attempt_at, task.error = now, result
@@ -260,7 +266,9 @@ class Publication:
 
     def _plan_combinations(self, now: float) -> None:
         products = group_products(self._parts, self.job.user).items()
-        if outdated_parts := [part for _, product in products for part in list_outdated_parts(product.parts)]:
+        outdated_parts, self._outdated_parts = self._outdated_parts, []
+        outdated_parts += (part for _, product in products for part in list_outdated_parts(product.parts))
+        if outdated_parts:
             self._plan_recomputations({part.file.name for part in outdated_parts}, now)
             return
         self._groups_by_name = {

@@ -32,10 +32,9 @@ async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: Exe
 async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTarget:
     """The executor reads the parts like friends, and writes the new file like any other, if it differs."""
     first = request.parts[0]
-    assert first.encoding is not None
     file = replace(first.file, friends=tuple(FriendPart("", part.file, 0) for part in request.parts))
     chunk = Chunk(_CHUNK_INDEX, first.rank, request.target.source, file, first.start, first.start + 1)
-    job = replace(request.job, combination=(request.target, first.encoding))
+    job = replace(request.job, combination=(request.target, request.parts))
     result = await pool.execute_located_run(
         RunSpec(job, [chunk], [FileLocation(file.name, None)]), run_id=next(_run_ids)
     )

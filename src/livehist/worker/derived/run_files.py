@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from livehist.catalog.part_types import compute_type_key
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.events.index.file_index import IndexBuilder
+from livehist.events.index.type_key import compute_type_key
 from livehist.executor.protocol import AppendBlock, RunSpec, SealFile, WriteRequest
 from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
@@ -125,8 +125,8 @@ class RunFiles:
             except Exception as error:  # After any failure, the partial must not be delivered without this file.
                 self._error = error
             else:
-                source_key = chunk.file.content_key
-                parts.append(DerivedPart(file, chunk.rank, chunk.start, source_key, request.encoding, type_key))
+                source_key, encoding = chunk.file.content_key, request.encoding
+                parts.append(DerivedPart(file, chunk.rank, chunk.start, source_key, encoding, type_key, request.notes))
 
         self._tasks.append(asyncio.create_task(seal_file()))
 
