@@ -40,7 +40,7 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | The first start after an upgrade is on empty disks | The nodes have no ID yet, so they adopt the empty cluster's and then refuse the real one. Nothing is deleted, and the remedy in the message works. |
 | An empty disk hears a peer of another cluster first | By reading, it may keep that ID and wait. Its log names the cause, and it has no data to lose. |
 | Masters of an external etcd that were moved to new addresses | [Fixed](bug-moved_external_etcd_master_skips_disk_check.md). |
-| A master that is upgraded on a full disk | Not tried. By reading, it deletes no blob until it has space to store etcd's cluster ID. |
+| A master that is upgraded on a full disk | [Fixed](bug-master_upgraded_on_full_disk_deletes_no_blob.md). |
 | NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |
 | A removed master that still runs | `cluster init` refuses to remove a member. Not tried for a sole master that was moved. |

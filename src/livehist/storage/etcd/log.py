@@ -16,12 +16,13 @@ import google_crc32c
 logger = logging.getLogger(__name__)
 
 # Values of `walpb.Record.type`.
-_ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 2, 3, 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 5
 # Protocol Buffers field numbers of `walpb.Record`, `raftpb.Entry`, `walpb.Snapshot` and `raftpb.HardState`.
 _RECORD_TYPE, _RECORD_CHECKSUM, _RECORD_DATA = 1, 2, 3
 _ENTRY_TERM, _ENTRY_INDEX = 2, 3
 _SNAPSHOT_TERM, _SNAPSHOT_INDEX = 2, 1
 _STATE_COMMIT_INDEX = 3
+_METADATA_CLUSTER_ID = 2  # Of `etcdserverpb.Metadata`.
 _LENGTH_DELIMITED = 2
 # A frame's header has the record's size in 7 bytes. Its last byte is 0, or this flag plus the size of the padding.
 _HEADER_BYTES, _SIZE_MASK, _PADDING_FLAG = 8, (1 << 56) - 1, 0x80
@@ -169,6 +170,15 @@ def read_log_position(data_directory: Path) -> tuple[int, int]:
             entry = _decode_fields(last_entry)
             return max(snapshot_position, (entry[_ENTRY_TERM], entry[_ENTRY_INDEX]))
     return snapshot_position
+
+
+def read_cluster_id(data_directory: Path) -> str:
+    """Return the cluster ID at the start of the last log file, as etcd's gateway formats it, or "" if it is damaged."""
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        for record in _read_records(max(data_directory.glob("member/wal/*.wal"))):
+            if record.type == _METADATA_RECORD:
+                return str(_decode_fields(record.data)[_METADATA_CLUSTER_ID])
+    return ""
 
 
 def commit_logged_entries(data_directory: Path) -> None:

@@ -22,7 +22,13 @@ from livehist.storage.etcd.admission import (
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
 from livehist.storage.etcd.consistency import MemberStore, has_intact_records, is_member_corrupt
 from livehist.storage.etcd.leadership import colocate_leaders, transfer_leadership
-from livehist.storage.etcd.log import commit_logged_entries, has_corrupt_frame, has_zeroed_sector, read_log_position
+from livehist.storage.etcd.log import (
+    commit_logged_entries,
+    has_corrupt_frame,
+    has_zeroed_sector,
+    read_cluster_id,
+    read_log_position,
+)
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
@@ -91,12 +97,13 @@ class EtcdMember:
         self._crash_count = 0
         self._next_warning_time = 0.0
         self._log_position = (0, 0)
+        self._logged_cluster_id = ""
         self._is_running = False
 
     async def has_own_quorum(self) -> bool:
         """Return whether this disk's cluster has a quorum, with or without this member. No other can have one then."""
         with contextlib.suppress(UnavailableError):
-            if self._state_file.state.etcd_cluster_id:
+            if self._get_etcd_cluster_id():
                 await self._store.get(_BARRIER_KEY)
                 return True
         return False
@@ -104,7 +111,12 @@ class EtcdMember:
     def create_store(self) -> EtcdStore:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
         endpoints = [member.endpoint for member in (self._member, *self._peers)]
-        return MemberStore(endpoints, self._client_context, lambda: self._state_file.state.etcd_cluster_id)
+        return MemberStore(endpoints, self._client_context, self._get_etcd_cluster_id)
+
+    def _get_etcd_cluster_id(self) -> str:
+        """The state file of an earlier release has none, and a full disk keeps it so."""
+        state = self._state_file.state
+        return state.etcd_cluster_id or (self._logged_cluster_id if state.phase is Phase.VOTER else "")
 
     def is_rejoining(self) -> bool:
         return self._state_file.state.phase in (Phase.EMPTY, Phase.STALE, Phase.LEARNER)
@@ -167,6 +179,8 @@ class EtcdMember:
         """A log that may have lost acknowledged entries is admitted like a restored copy of the disk."""
         directory, state = self._configuration.data_directory, self._state_file.state
         self._log_position = await asyncio.to_thread(read_log_position, directory)
+        if not state.etcd_cluster_id:
+            self._logged_cluster_id = await asyncio.to_thread(read_cluster_id, directory)
         if state.phase is Phase.VOTER and (
             self._log_position[1] < state.applied_index or await asyncio.to_thread(has_zeroed_sector, directory)
         ):
