@@ -1,7 +1,7 @@
 """The outputs that become files at the sites, or selections for later queries."""
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -25,15 +25,24 @@ def _convert_records(records: Any) -> Any:
     return ak.Array(_copy_layout(array.layout), behavior=array.behavior, attrs=array.attrs)
 
 
+def _iter_lazy_records(layout: Any) -> Iterator[Any]:
+    if hasattr(layout, "lazy_fields"):
+        yield layout
+    elif layout.is_record or layout.is_union:
+        for content in layout.contents:
+            yield from _iter_lazy_records(content)
+    elif not (layout.is_numpy or layout.is_unknown):
+        yield from _iter_lazy_records(layout.content)
+
+
 def _copy_layout(layout: Any) -> Any:
     """The analysis may change its arrays before it returns. The branches of the events stay unread until then."""
-    from livehist.events.lazy_record import LazyRecord
-
-    if not isinstance(layout, LazyRecord):
-        return copy.deepcopy(layout)
-    fields = layout.lazy_fields
-    copies = {name: _copy_layout(fields.get_field(name)) for name in fields.names if name in fields.assigned_names}
-    return type(layout)(fields.add_fields(copies), layout.parameters) if copies else layout
+    copy_by_id = {}
+    for record in _iter_lazy_records(layout):
+        fields = record.lazy_fields
+        copies = {name: _copy_layout(fields.get_field(name)) for name in fields.names if name in fields.assigned_names}
+        copy_by_id[id(record)] = type(record)(fields.add_fields(copies), record.parameters) if copies else record
+    return copy.deepcopy(layout, copy_by_id)
 
 
 class Rows:
