@@ -4,5 +4,6 @@
 - **Symptom:** In a loop over variations, every `Snapshot` of `selected` got the last `selected["weight"]`.
 - **Cause:** These outputs kept the caller's array, and the executor read it after the analysis had returned.
 - **Fix:** They copy it at once. The branches of the events are not copied, so they are still read only when written.
+  `TopK` had the same fault for awkward records. A `Column` is a plain reference, like any array in a returned dict.
 - **Cost:** The computed columns are held twice until the analysis returns.
 - **Test:** `test_later_changes_do_not_reach_derived_outputs`.

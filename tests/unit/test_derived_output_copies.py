@@ -33,3 +33,11 @@ def test_later_changes_do_not_reach_derived_outputs(tmp_path, analysis):
     assert len(livehist.run_local(analysis, path, derived_directory=directory).outputs["entries"]) == 2
     weights = [uproot.open(path)["Events"].arrays().weight.tolist() for path in directory.rglob("*.root")]
     assert weights == [[1, 1]] * 3
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_later_changes_do_not_reach_a_ranking(count):
+    weights = np.array([3.0, 2.0, 1.0])
+    ranking = livehist.TopK({"weight": weights}, "weight", count)
+    weights *= 2
+    assert ranking.value.weight.tolist() == ranking.keys.tolist() == [3, 2, 1][:count]

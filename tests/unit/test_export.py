@@ -9,6 +9,7 @@ import pytest
 import uhi.io.json
 import uhi.io.zip
 import uproot
+from coffea.processor import value_accumulator
 from msgspec.structs import replace
 from PIL import Image
 from pyroaring import BitMap
@@ -269,3 +270,9 @@ def test_nested_table_is_readable_with_any_field_name(tmp_path, field):
     export_view(create_view(lambda: {"signal": {"rows": rows}}), tmp_path / "a.root")
     with uproot.open(tmp_path / "a.root") as file:
         assert [column.tolist() for column in ak.unzip(file["signal/rows"].arrays())] == [[1.5, 2.5]]
+
+
+def test_array_in_an_accumulator_has_a_mergeable_copy(tmp_path):
+    export_view(create_view(lambda: {"sums": value_accumulator(int, np.array([1.5, 2.5]))}), tmp_path / "a.root")
+    with uproot.open(tmp_path / "a.root") as file:
+        assert file["livehist/mergeable/sums"].values().tolist() == [1.5, 2.5]

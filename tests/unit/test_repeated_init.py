@@ -112,6 +112,16 @@ def test_edited_token_and_etcd_table_are_kept(tmp_path, forget_generated_configs
     assert initialize_cluster(topology, tmp_path)[0].admin_token == token
 
 
+def test_unrecorded_edit_of_the_admin_token_is_refused(tmp_path):
+    old_token = initialize_cluster(topology := build_topology({"a": []}), tmp_path)[0].admin_token
+    edit_config(tmp_path, "master-head-a", admin_token=(edited_token := 48 * "a"))
+    shutil.rmtree(tmp_path / "generated")
+    with pytest.raises(InvalidRequestError, match=r"admin_token differs .* secrets/admin_token"):
+        initialize_cluster(topology, tmp_path)
+    shutil.rmtree(tmp_path / "secrets")
+    assert initialize_cluster(topology, tmp_path)[0].admin_token not in (old_token, edited_token)
+
+
 def test_what_may_be_lost_without_a_record_is_reported(tmp_path, caplog):
     initialize_cluster(topology := build_topology({"a": ["node"], "b": []}), tmp_path)
     path = edit_config(tmp_path, "worker-node", submaster_addresses=["head-a:7404"])

@@ -66,12 +66,16 @@ def initialize_cluster(
         logger.warning(
             "%s has no record of its nodes; compare the names and addresses with the installed ones", directory.path
         )
+    is_token_new = not (directory.path / "secrets" / "admin_token").exists()
     generated_configs = TopologyPlanner(topology, base_directory, previous_configs).build_configs(
         directory.load_secret("admin_token"), hidden_paths
     )
     _check_masters(directory, topology, previous_configs, generated_configs)
     previous_names = _map_moved_masters(directory, previous_configs, generated_configs)
-    configs = [_apply_edits(directory, item, previous_names.get(item.name, item.name)) for item in generated_configs]
+    configs = [
+        _apply_edits(directory, item, previous_names.get(item.name, item.name), is_token_new)
+        for item in generated_configs
+    ]
     configs = _hide_edited_paths(configs, generated_configs)
     _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
     obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
@@ -91,7 +95,7 @@ def _find_current_or_removed(path: Path) -> Path | None:
     return next(filter(Path.exists, (path, path.with_suffix(".removed"))), None)
 
 
-def _apply_edits(directory: ConfigDirectory, generated: NodeConfig, name: str) -> NodeConfig:
+def _apply_edits(directory: ConfigDirectory, generated: NodeConfig, name: str, is_token_new: bool) -> NodeConfig:
     """Keep the edits of the node `name`. A node that returns to the topology has the edits from before its removal."""
     previous_path = _find_current_or_removed(directory.get_generated_path(name))
     if (path := _find_current_or_removed(directory.path / "nodes" / name / "node.toml")) is None:
@@ -99,7 +103,7 @@ def _apply_edits(directory: ConfigDirectory, generated: NodeConfig, name: str) -
             logger.warning("nodes/%s/node.toml was absent; repeat any edits that its installed copy has", name)
         return generated
     previous = decode_config(previous_path) if previous_path else None
-    return merge_edited_settings(path, decode_config(path), previous, generated)
+    return merge_edited_settings(path, decode_config(path), previous, generated, is_token_new)
 
 
 def _hide_edited_paths(configs: list[NodeConfig], generated_configs: list[NodeConfig]) -> list[NodeConfig]:

@@ -74,6 +74,19 @@ def _concatenate_layouts(layouts: list[ak.contents.Content]) -> ak.contents.Cont
     return layouts[0] if len(layouts) == 1 else ak.concatenate(layouts, highlevel=False).to_packed()
 
 
+@functools.lru_cache(MAX_SCHEMA_COUNT)
+def _unite_schemas(*schemas: Schema) -> Schema:
+    """Return the branches of a friend's parts. One that some parts lack is refused, so that no default replaces it."""
+    if len(schemas) == 1:
+        return schemas[0]
+    branches: dict[str, Branch] = {}
+    for branch in (branch for schema in schemas for branch in schema.branches):
+        is_common = all(branch.name in schema for schema in schemas)
+        refusal = branch.refusal if is_common else "is in only a part of its friend; write it in every chunk"
+        branches.setdefault(branch.name, replace(branch, refusal=refusal))
+    return Schema(list(branches.values()))
+
+
 class _ComposedSchema(NamedTuple):
     schema: Schema
     origin_by_name: dict[str, tuple[str, str]]  # The friend, and the name of the branch in its file.
@@ -127,12 +140,17 @@ class ComposedColumns(ChunkColumns):
                 part_fetcher = BlockFetcher(source, part_index, frozenset(), ())
                 reader = _EntryReader(part.file, part_index, part_fetcher, cache, entries[first:end] - part.start)
                 self._readers_by_friend[part.name].append(reader)
-        indexes = {name: readers[0].index for name, readers in self._readers_by_friend.items()}
-        schemas = tuple((name, item.get_schema()) for name, item in indexes.items())
+        indexes = {
+            name: {reader.index.schema_key: reader.index for reader in readers}
+            for name, readers in self._readers_by_friend.items()
+        }
+        schemas = tuple(
+            (name, _unite_schemas(*(item.get_schema() for item in items.values()))) for name, items in indexes.items()
+        )
         self._partition_values = partition_values
         partitions = tuple(Branch(name, name, value.form.to_json()) for name, value in self._partition_values.items())
         self.schema, self._origin_by_name = _compose_schemas(self.file_schema, schemas, partitions)
-        self.schema_key = (index.schema_key, partitions, *((name, item.schema_key) for name, item in indexes.items()))
+        self.schema_key = (index.schema_key, partitions, *((name, *items) for name, items in indexes.items()))
         self.branch_names = self.schema.names
 
     @property

@@ -165,7 +165,7 @@ def _build_mergeable_copy(value: Any) -> Any:
     """hadd would concatenate the table of a summed array, and keep one input's JSON of an extremum."""
     if isinstance(value, Extremum):
         return np.array([] if value.value is None else [value.value], float)
-    value = convert_regular_array(value)
+    value = convert_regular_array(value.value if type(value).__name__ == "value_accumulator" else value)
     if type(value) is not np.ndarray or value.dtype.kind not in "iuf" or not 0 < value.size <= _MAX_SUM_BIN_COUNT:
         return None
     histogram: Any = hist.Hist.new.Reg(value.size, 0, value.size, label=" ").Weight()

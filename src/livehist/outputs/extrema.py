@@ -1,5 +1,6 @@
 """The outputs that keep the lowest or highest values instead of a sum."""
 
+import copy
 import operator
 import sys
 from collections.abc import Mapping
@@ -96,6 +97,8 @@ class TopK:
         keys = _flatten_numbers(key, "`key` of TopK")
         indexes = _find_top_indexes(keys, self.count, self.largest)
         self.value, self.keys = records[indexes], keys[indexes]
+        if is_awkward_array(self.value):  # The selection shares buffers, which the analysis may change later.
+            self.value.layout = copy.deepcopy(self.value.layout.to_packed())
 
     def __repr__(self) -> str:
         return f"TopK({len(self.keys)} records, keys {np.array2string(self.keys, threshold=3, edgeitems=1)})"
