@@ -2,6 +2,7 @@
 
 import ctypes
 import functools
+import gc
 import hashlib
 import operator
 import random
@@ -9,7 +10,7 @@ import secrets
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from types import SimpleNamespace
 from typing import Any
@@ -43,6 +44,7 @@ _seed_python_generator = random.Random.seed
 _convert_entropy = bit_generator._coerce_to_uint32_array  # type: ignore[attr-defined]
 _explicit_seeds: set[int] = set()
 _seeded_numba_states: list[tuple[int, int]] = []
+_client_digests: dict[str, bytes] = {}  # Of the global generators that the client has seeded.
 
 
 def _derive_seed(seed: bytes, label: str, byte_count: int = 16) -> bytes:
@@ -120,6 +122,19 @@ class Philox(_philox.Philox, metaclass=_PhiloxType):
         return _philox.Philox(seed, counter, key) if cls is Philox else super().__new__(cls)
 
 
+def _record_jumps(generator_class: type, name: str) -> None:
+    """A jump selects a stream as a seed does. The class is an extension type, which refuses `setattr`."""
+    original = vars(generator_class)[name]
+
+    @functools.wraps(original)
+    def jump_stream(generator: Any, *arguments: Any, **keywords: Any) -> Any:
+        _explicit_seeds.add(hash(repr((name, arguments, keywords))))
+        return original(generator, *arguments, **keywords)
+
+    gc.get_referents(vars(generator_class))[0][name] = jump_stream
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(generator_class))
+
+
 def take_explicit_seeds() -> set[int]:
     """Return a hash of each seed that was given to a generator of Python or numpy since the last call."""
     seeds = _explicit_seeds.copy()
@@ -132,6 +147,9 @@ def install_entropy_source() -> None:
     replace_attributes({(bit_generator, "_coerce_to_uint32_array"): _record_entropy})
     replace_attributes({(_mt19937, "operator"): SimpleNamespace(index=_record_legacy_seed)})
     replace_attributes({(np.random, "Philox"): Philox})
+    for generator_class in (np.random.MT19937, np.random.PCG64, np.random.PCG64DXSM, _philox.Philox):
+        for name in {"advance", "jumped"} & vars(generator_class).keys():
+            _record_jumps(generator_class, name)
     original_seed = random.seed
     replace_attributes({(random.Random, "seed"): _seed_from_entropy_source})
     replace_attributes({(random, "seed"): random._inst.seed, (bit_generator, "randbits"): _ENTROPY_SOURCE.draw_bits})
@@ -171,11 +189,20 @@ def _seed_numpy_generator(seed: bytes) -> None:
     _GLOBAL_STATE.words, _GLOBAL_STATE.position = source.words, source.position
 
 
+def set_client_digests(digests: Mapping[str, bytes]) -> None:
+    """`digests` is from `compute_generator_digests`."""
+    _client_digests.update(digests)
+
+
+def _mix_client_seed(seed: bytes, name: str) -> bytes:
+    return _derive_seed(seed + _client_digests[name], name) if name in _client_digests else seed
+
+
 def seed_global_generators(seed: bytes) -> None:
     """Derive a distinct stream from the 16 bytes of `seed` for each source of random numbers that is not an object."""
     _ENTROPY_SOURCE.set_seed(seed)
-    random.seed(int.from_bytes(seed))
-    _seed_numpy_generator(seed)
+    random.seed(int.from_bytes(_mix_client_seed(seed, "random")))
+    _seed_numpy_generator(_mix_client_seed(seed, "numpy"))
     # numba's public `seed` takes 32 bits, which would give two of 100,000 chunks the same stream.
     rnd_seed(rnd_get_py_state_ptr(), _derive_seed(seed, "numba random"))
     rnd_seed(rnd_get_np_state_ptr(), _derive_seed(seed, "numba numpy.random"))

@@ -31,6 +31,9 @@ from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 
 _MISSING = object()
+_COMPILATION_ADVICE = (
+    "pass it as an argument, or let the first call compile the function; or send its variable with environment="
+)
 _PTRACE_ADVICE = (
     "and may depend on the order of a set or on hash(). Those differ from the client's, since a worker of this cluster "
     "forbids ptrace. Start the client with PYTHONHASHSEED=0; or replace sets by sorted lists, and compute values that "
@@ -79,15 +82,27 @@ class ImportCheck:
                 SystemExit,
             ):  # The import is repeated, and reports its error, if the analysis needs the module.
                 continue
-            assign_constants(name, self._constants.get(name, {}))
+            self._assign_constants(name)
         for name in other_names if module_names else ():  # A module may have assigned its own value to a package.
-            assign_constants(name, self._constants[name])
+            self._assign_constants(name)
         self._check_variables()
         for module_name, path, contents in self._expected.temporary_files:
             variable = Variable(module_name, path)
             if module_name in sys.modules and not write_changed_files(variable.get_value(), contents):
                 raise self.build_refusal(f"the temporary file in {variable}", "close it, or write it in a function")
         self._guard.withhold_defaults(map(os.fsdecode, self._expected.defaulted_names))
+
+    def _assign_constants(self, module_name: str) -> None:
+        if literals := self._constants.get(module_name):
+            keys = compute_current_keys()
+            assign_constants(module_name, literals)
+            self.check_compiled_functions(keys)
+
+    def check_compiled_functions(self, keys: Mapping[Any, int | None], step: str = _COMPILATION_ADVICE) -> None:
+        """Refuse if numba has frozen a value that was replaced since `compute_current_keys` returned `keys`."""
+        for function, key in compute_current_keys().items() if keys else ():
+            if key != keys.get(function, key):
+                raise self.build_refusal(f"a global that the import compiled into {function.__qualname__}", step)
 
     def check_hash_independence(self, subject: str) -> None:
         """Refuse to give `subject` the client's value if the code could combine it with a set of another order."""
@@ -165,9 +180,8 @@ class ImportCheck:
             has_changes |= is_changed
             if type(own) not in SCALAR_TYPES:
                 self._replacements[id(own)] = own, value
-        for function, key in compute_current_keys().items() if has_changes else ():
-            if key != keys[function]:
-                raise self.build_refusal(f"a global that the import compiled into {function.__qualname__}")
+        if has_changes:
+            self.check_compiled_functions(keys, "compute it from values that are equal on all machines")
         self.cached_functions = list(filter(has_plain_entries, self._values.values()))
         return has_changes
 

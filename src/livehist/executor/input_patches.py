@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from unittest import mock
 
 from livehist.environment.library_patches import Function, replace_attributes
@@ -98,6 +98,33 @@ def _open_path(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) ->
     return call()
 
 
+def _read_status(guard: WithheldInputGuard, path: Any, call: Callable[[], os.stat_result]) -> os.stat_result:
+    """A shipped file has the client's times, by which an analysis may select the newest."""
+    status: os.stat_result = _open_path(guard, path, call)
+    if not (times := guard.directory.times_by_inode.get((status.st_dev, status.st_ino))):
+        return status
+    items, fields = cast(tuple[Any, Any], status.__reduce__()[1])
+    for name, nanoseconds in zip(("st_mtime", "st_ctime"), times, strict=True):
+        fields |= {name: nanoseconds // 10**9 + nanoseconds % 10**9 * 1e-9, f"{name}_ns": nanoseconds}
+    return os.stat_result((*items[:-2], *(nanoseconds // 10**9 for nanoseconds in times)), fields)
+
+
+class _ShippedEntry:
+    """An `os.DirEntry` whose `stat` has the client's times."""
+
+    def __init__(self, entry: os.DirEntry[Any]) -> None:
+        self._entry = entry
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._entry, name)
+
+    def __fspath__(self) -> Any:
+        return self._entry.path
+
+    def stat(self, follow_symlinks: bool = True) -> os.stat_result:
+        return os.stat(self._entry.path, follow_symlinks=follow_symlinks)
+
+
 def _test_access(guard: WithheldInputGuard, path: Any, call: Callable[[], bool]) -> bool:
     return call() or (os.path.exists(path) and call())
 
@@ -109,6 +136,8 @@ def _list_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], lis
 
 def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
     iterator, entries = _open_path(guard, path, call), {}
+    if guard.directory.times_by_inode and not isinstance(path, int):
+        iterator = _EntryIterator(list(map(_ShippedEntry, iterator)))
     for text in guard.list_withheld_names(path):
         name = text.rstrip("/")
         entries[name] = _WithheldEntry(name, os.path.join(path, name), name != text)
@@ -128,7 +157,8 @@ def _start_subprocess(process: Any, command: Any, *arguments: Any) -> None:
 
 _execute_child = subprocess.Popen._execute_child  # type: ignore[attr-defined]
 _HANDLER_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
-    **dict.fromkeys([(builtins, "open"), (io, "open"), (os, "open"), (os, "stat"), (os, "lstat")], _open_path),
+    **dict.fromkeys([(builtins, "open"), (io, "open"), (os, "open")], _open_path),
+    **dict.fromkeys([(os, "stat"), (os, "lstat")], _read_status),
     (os, "access"): _test_access,
     (os, "listdir"): _list_directory,
     (os, "scandir"): _scan_directory,
@@ -150,7 +180,7 @@ def install_input_patches() -> None:
 def verify_input_patches() -> bool:
     """Return whether the standard library's higher-level functions reach the guard."""
     guard, path = mock.Mock(**{"list_withheld_names.return_value": ["absent"]}), Path("/proc/self/absent")
-    guard.directory.create_withheld_directory.return_value = False
+    guard.directory.create_withheld_directory.return_value, guard.directory.times_by_inode = False, {}
     with mock.patch.object(WithheldInputGuard, "current", guard):
         is_absent = os.getenv(path.name) is None and not (path.exists() or os.path.isfile(path))
         listings = [list(map(Path, glob.glob(f"{path}*"))), list(path.parent.glob(f"{path.name}*"))]

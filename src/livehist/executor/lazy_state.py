@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from livehist.executor import state_records as records
 from livehist.executor.snapshot import Snapshot
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
+from livehist.shipping.explicit_settings import ANY_ATTRIBUTE
 from livehist.shipping.local_modules import iter_code_objects
 
 _MISSING = object()
@@ -123,7 +124,7 @@ def list_lazy_variables(snapshot: Snapshot, artifact: AnalysisArtifact) -> list[
         for key, instance_type in snapshot.type_by_dict_id.items()
         if (record := record_by_id.get(key)) is not None and snapshot.origins[record].is_pickled
         for name, value in find_initial_values(instance_type).items()
-        if f".{name}" not in explicit_names
+        if explicit_names.isdisjoint([f".{name}", ANY_ATTRIBUTE])
     ]
     return [
         variable for variable in (*variables, *attributes) if not _is_unset(variable.record.saved.get(variable.name))

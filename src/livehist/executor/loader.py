@@ -4,9 +4,10 @@ import ast
 import gc
 import importlib.util
 import linecache
+import os
 import pickle
 import sys
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
@@ -14,9 +15,14 @@ from types import ModuleType
 from typing import Any
 
 from livehist.environment.pandas_options import set_changed_options
-from livehist.executor.frozen_values import FrozenValueWatch
+from livehist.executor.frozen_values import FrozenValueWatch, compute_current_keys
 from livehist.executor.function_caches import FunctionCaches
-from livehist.executor.global_generators import get_global_state, seed_global_generators, take_explicit_seeds
+from livehist.executor.global_generators import (
+    get_global_state,
+    seed_global_generators,
+    set_client_digests,
+    take_explicit_seeds,
+)
 from livehist.executor.import_check import ImportCheck
 from livehist.executor.import_hook import ImportHook
 from livehist.executor.object_graph import LibraryObjects
@@ -33,6 +39,7 @@ from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
+from livehist.shipping.process_settings import apply_call_settings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 
@@ -63,7 +70,7 @@ class AnalysisLoader:
         library_objects: LibraryObjects,
         has_client_secret: bool,
     ) -> None:
-        self.analysis: Any = None
+        self._analysis: Any = None
         self.snapshot = Snapshot(library_objects)
         self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
         self._working_directory = working_directory
@@ -78,6 +85,8 @@ class AnalysisLoader:
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
+        self._call_settings, self._arguments = environment.call_settings, list(map(os.fsdecode, environment.arguments))
+        set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
         self._has_reported_reload = False
@@ -86,6 +95,16 @@ class AnalysisLoader:
         for filename, lines in self.artifact.source_lines.items():
             all_lines = [lines.get(number, "\n") for number in range(1, max(lines) + 1)]
             linecache.cache[filename] = (0, None, all_lines, filename)
+
+    @property
+    def analysis(self) -> Callable[[Any], Any]:
+        """The loaded callable, with the client's settings for the duration of each call."""
+
+        def call_analysis(events: Any) -> Any:
+            with apply_call_settings(self._call_settings):
+                return self._analysis(events)
+
+        return call_analysis if self._call_settings else self._analysis
 
     def list_changed_records(self) -> list[Record]:
         """Return what the last call of `analysis`, which must have ended, has changed."""
@@ -139,8 +158,8 @@ class AnalysisLoader:
                 self.snapshot.problem = f"the import of {name} was not observed, for example in another thread"
         if self._stale_function is not None:
             self.snapshot.problem = f"the numba function {self._stale_function} reads a variable that chunks modify"
-        if self.analysis is None or self.snapshot.problem is not None:
-            if self.analysis is not None and not self._has_reported_reload:
+        if self._analysis is None or self.snapshot.problem is not None:
+            if self._analysis is not None and not self._has_reported_reload:
                 self._has_reported_reload = True
                 message = f"livehist: the analysis's modules are imported again for each chunk: {self.snapshot.problem}"
                 print(message, file=sys.stderr)
@@ -167,18 +186,22 @@ class AnalysisLoader:
     def _load_analysis(self) -> None:
         self._function_caches.start_load()
         previous_snapshot = self.snapshot
-        self.analysis, self.snapshot = None, Snapshot(self._library_objects)
+        self._analysis, self.snapshot = None, Snapshot(self._library_objects)
         self._working_directory.enter_directory()
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
+        del sys.argv[1:]  # As in the client's second import, whose differences were shipped.
         with self.input_guard.tolerate_imports():
             self._import_check.import_modules()
+        sys.argv[1:] = self._arguments
         reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         unpickler = AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans, self._set_orders)
+        compiled_keys = compute_current_keys()
         analysis = unpickler.load()
+        self._import_check.check_compiled_functions(compiled_keys)
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
         self._function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])
@@ -186,7 +209,7 @@ class AnalysisLoader:
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
-        self.analysis = analysis
+        self._analysis = analysis
 
     def _set_pandas_options(self) -> None:
         if self.artifact.pandas_options and importlib.util.find_spec("pandas"):
@@ -218,14 +241,14 @@ class AnalysisLoader:
             for modules, origin in ((packages, Origin.PACKAGE), (shipped_modules, Origin.MODULE))
         )
         snapshot.add_values(package_values, Origin.PACKAGE)
-        for variable in list_changed_variables(analysis) if self.analysis is None else ():
+        for variable in list_changed_variables(analysis) if self._analysis is None else ():
             owner, name = variable.find_owner()
             snapshot.client_bindings.add((id(owner if isinstance(owner, type) else vars(owner)), name))
             snapshot.add_values([variable.get_value()], Origin.CLIENT)
         snapshot.add_values(cached_values, Origin.CLIENT)
         snapshot.add_values(module_values, Origin.MODULE)
         snapshot.add_values([analysis], Origin.INSTANCE)
-        for behavior, key in list_behavior_data() if self.analysis is None else ():
+        for behavior, key in list_behavior_data() if self._analysis is None else ():
             snapshot.client_bindings.add((id(behavior), key))
             snapshot.add_values([behavior[key]], Origin.CLIENT)
         library_names = {"__main__", "builtins", *self.artifact.libraries} - packages.keys()
@@ -234,7 +257,7 @@ class AnalysisLoader:
     @contextmanager
     def _observe_import(self, name: str) -> Iterator[None]:
         """Make the effects of an import during a chunk part of the initial state, since no later chunk repeats it."""
-        if self.analysis is None:
+        if self._analysis is None:
             yield
             return
         snapshot = self.snapshot
@@ -247,7 +270,7 @@ class AnalysisLoader:
             elif isinstance(record, MappingRecord):
                 keys = list_changed_keys(earlier_changes[record], contents)
                 record.saved |= {key: contents[key] for key in keys if key in contents}
-        self._extend_snapshot(self.analysis)
+        self._extend_snapshot(self._analysis)
         mix_seed(new_generators := snapshot.list_generators()[generator_count:], int.from_bytes(self._seed))
         if name in self._import_hook.shipped_names:
             if new_generators or random_state != pickle.dumps(get_global_state()):

@@ -83,6 +83,13 @@ class WorkingDirectory:
             if size <= MAX_TEXT_BYTES and b"\0" not in (content := Path(path).read_bytes()):
                 yield content.decode(errors="replace")
 
+    @functools.cached_property
+    def times_by_inode(self) -> dict[tuple[int, int], tuple[int, int]]:
+        """The client's modification and change times of the shipped files, by their device and inode here."""
+        times = self._environment.file_times
+        statuses = {name: posix.stat(os.path.join(bytes(self._files_directory), name)) for name in times}
+        return {(status.st_dev, status.st_ino): times[name] for name, status in statuses.items()}
+
     def expand_package_links(self) -> None:
         """A package may have thousands of files, so those are linked only once the analysis lists a directory."""
         while self._package_links:

@@ -70,7 +70,7 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     `source_lines` has, by file name and line number, the source of the code that is pickled by value.
     `assigned_constants` has, by module and name, the literals that the client assigned in modules, and
     `pandas_options` those of its calls of `pandas.set_option`. With `has_cache_entries`, `pickled_analysis` continues
-    with a second pickle: a list of `ClientCache`. `explicit_names` is from `list_explicit_names`.
+    with a second pickle: a list of `ClientCache`. `explicit_names` is from `ScriptCalls`.
     """
 
     pickled_analysis: bytes

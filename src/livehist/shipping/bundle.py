@@ -14,20 +14,28 @@ from msgspec.structs import replace
 from livehist.errors import InvalidRequestError
 from livehist.model.codec import encode
 from livehist.model.queries import Code
-from livehist.shipping.aliases import build_view_reductions
+from livehist.shipping.aliases import build_view_reductions, list_reachable_objects
 from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
+from livehist.shipping.computed_lookups import check_script_lookups, list_affixed_names, list_subclasses
 from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
-from livehist.shipping.explicit_settings import list_explicit_names
+from livehist.shipping.explicit_settings import ScriptCalls
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
+from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
+from livehist.shipping.process_settings import (
+    compute_generator_digests,
+    encode_call_settings,
+    list_arguments,
+    read_file_times,
+)
 from livehist.shipping.query_environment import (
     MAX_TEXT_BYTES,
     QueryEnvironment,
@@ -85,18 +93,27 @@ def build_bundle(
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
         previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names, overrides)
         add_library_settings(changes, collector.list_libraries())
-        if changes.values.keys() <= previous.values.keys() and changes.detached.keys() <= previous.detached.keys():
+        module_names, parts = (
+            changes.expected_import.module_names,
+            list_reachable_objects([*changes.used_values.values()]),
+        )
+        functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]
+        subclasses = list_subclasses(functions, [*pickler.objects.values(), *parts], module_names)
+        changes = changes._replace(subclasses=subclasses)
+        has_new_values = (
+            changes.values.keys() - previous.values.keys() or changes.detached.keys() - previous.detached.keys()
+        )
+        if not has_new_values and set(subclasses) <= set(previous.subclasses):
             break
         pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
-    directories = list_client_directories(bundle_files)
+    check_script_lookups(functions)
+    directories, script_calls = list_client_directories(bundle_files), ScriptCalls(settings, pickler, module_names)
     caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
     strings, final_pickler = pickler.strings | changes.absolute_paths, pickler
     if caches:
         final_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
         strings |= final_pickler.strings
-    set_orders = list_set_orders(final_pickler, changes.expected_import.module_names)
-    used_values = [*pickler.functions, *changes.used_values.values()]
-    observes_hashes = may_observe_hashes(used_values, changes.expected_import.module_names)
+    set_orders = list_set_orders(final_pickler, module_names)
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
@@ -107,11 +124,12 @@ def build_bundle(
             changes.expected_import,
             directories=sorted(map(os.fsencode, directories)),
             package_versions=_list_package_versions(collector),
-            iterated_set=changes.expected_import.iterated_set or ("the analysis" if observes_hashes else None),
+            iterated_set=changes.expected_import.iterated_set
+            or ("the analysis" if may_observe_hashes(functions) else None),
         ),
         bool(caches),
         list_pandas_options(collector.list_libraries()),
-        list_explicit_names(settings, pickler, changes.expected_import.module_names),
+        script_calls.list_explicit_names(pickler.strings),
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
@@ -129,6 +147,10 @@ def build_bundle(
         b"" if "TZ" in environment else read_time_zone(),
         set_orders,
         changes.set_orders,
+        encode_call_settings(script_calls),
+        compute_generator_digests(script_calls),
+        list_arguments(functions),
+        read_file_times(paths, [*encoded_strings, *sources.values()]),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
@@ -171,6 +193,7 @@ def _find_evaluated_names(pickler: AnalysisPickler) -> set[str]:
             texts = pickler.strings.difference(*(code.co_names + code.co_varnames for code in codes))
             pattern = r"(?<=@)\w+" if used_names == {"query"} else r"(?<![\w.])(?!__)\w+"
             words = {word for text in texts for word in re.findall(pattern, text)} - local_names
+            words |= list_affixed_names(function)
             names.update(
                 name for name in words & function.__globals__.keys() if _can_pickle(function.__globals__[name])
             )

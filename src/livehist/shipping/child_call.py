@@ -1,47 +1,96 @@
-"""Repeats user code in a child of the client, whose changes to memory do not reach the client."""
+"""Repeats user code in a child of the client, whose changes do not reach the client's memory or files."""
 
 import gc
 import logging
 import os
+import pickle
 import signal
+import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from multiprocessing import Pipe
+from multiprocessing.connection import Connection
 from typing import TypeVar
+
+import psutil
+
+from livehist.shipping.file_protection import FileProtection
+from livehist.system.hash_secret import build_interpreter_arguments, can_set_hash_secret, get_hash_secret
 
 T = TypeVar("T")
 
+_IDLE_TIMEOUT_SECONDS = 5.0
+_INTERPRETER_SOURCE = f"import sys; sys.path[:] = sys.argv[2:]; from {__name__} import _serve_call; _serve_call()"
 
-def _run_child(function: Callable[[], T]) -> T:
+
+def _run_child(function: Callable[[], T], directory: str) -> T:
     gc.disable()  # The finalizers of the client's garbage must not run twice.
     logging.disable()
     sys.stdin = sys.stdout = sys.stderr = open(os.devnull, "r+")  # noqa: SIM115
     for descriptor in range(3):
         os.dup2(sys.stdout.fileno(), descriptor)
+    FileProtection(os.path.realpath(directory)).install_patches()
     # In the forking thread, OpenMP would wait for the threads of the parent's pool.
     return ThreadPoolExecutor(1).submit(function).result()
 
 
-def call_in_child(function: Callable[[], T], timeout_seconds: float) -> T:
-    """Raises `TimeoutError`, or `EOFError` if `function` raises or crashes.
+def _wait_while_busy(receiver: Connection, pid: int, timeout_seconds: float) -> None:
+    deadline, cpu_seconds = time.monotonic() + timeout_seconds, 0.0
+    while not receiver.poll(min(_IDLE_TIMEOUT_SECONDS, timeout_seconds)):
+        if time.monotonic() > deadline:
+            raise TimeoutError
+        with suppress(psutil.Error):
+            previous_seconds, cpu_seconds = cpu_seconds, sum(psutil.Process(pid).cpu_times()[:2])
+            if cpu_seconds == previous_seconds:
+                raise ChildProcessError
 
-    A fork has the client's libraries loaded already; a new interpreter would take seconds.
+
+def call_in_child(function: Callable[[], T], directory: str, timeout_seconds: float) -> T:
+    """Call `function` in a fork, which has the client's libraries loaded already. It may modify files in `directory`.
+
+    Raises `TimeoutError`; or `ChildProcessError` if `function` raises, crashes or stops using the processor, as when it
+    waits for a thread that only the client has.
     """
     receiver, sender = Pipe(duplex=False)
     if (pid := os.fork()) == 0:
         try:
-            sender.send(_run_child(function))
+            sender.send(_run_child(function, directory))
         finally:
             os._exit(0)
     sender.close()
     try:
-        if not receiver.poll(timeout_seconds):
-            raise TimeoutError
+        _wait_while_busy(receiver, pid, timeout_seconds)
         result: T = receiver.recv()
         return result
+    except EOFError:
+        raise ChildProcessError from None
     finally:
         receiver.close()
         os.kill(pid, signal.SIGKILL)
         threading.Thread(target=os.waitpid, args=(pid, 0)).start()  # Freeing its memory takes as long as the fork.
+
+
+def _serve_call() -> None:
+    try:
+        with open(os.dup(1), "wb") as output:
+            output.write(pickle.dumps(_run_child(pickle.load(sys.stdin.buffer), sys.argv[1])))
+    finally:
+        os._exit(0)
+
+
+def call_in_interpreter(function: Callable[[], T], directory: str, timeout_seconds: float) -> T:
+    """Like `call_in_child`, in a new interpreter, which takes seconds. `function` is pickled, and may be idle."""
+    options = build_interpreter_arguments(get_hash_secret()) if can_set_hash_secret() else []
+    command = [sys.executable, *options, "-c", _INTERPRETER_SOURCE, directory, *map(os.path.abspath, sys.path)]
+    try:
+        process = subprocess.run(command, input=pickle.dumps(function), capture_output=True, timeout=timeout_seconds)
+    except subprocess.TimeoutExpired:
+        raise TimeoutError from None
+    if not process.stdout:
+        raise ChildProcessError
+    result: T = pickle.loads(process.stdout)
+    return result

@@ -4,6 +4,7 @@ import gc
 import importlib
 import os
 import sys
+import tempfile
 import threading
 import zlib
 from collections import Counter
@@ -202,10 +203,13 @@ def _check_results(calls: list[tuple[Any, Call]], digests: tuple[bytes, ...]) ->
             return compute_digest([function.__wrapped__(*call.arguments, **dict(call.keywords))]) == digest
         return False
 
+    def compare_results() -> list[bool]:
+        return [has_equal_result(*item, digest) for item, digest in zip(calls, digests, strict=True)]
+
     try:
-        items = zip(calls, digests, strict=True)
-        return call_in_child(lambda: [has_equal_result(*item, digest) for item, digest in items], _CALL_TIMEOUT_SECONDS)
-    except (EOFError, TimeoutError):
+        with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
+            return call_in_child(compare_results, directory, _CALL_TIMEOUT_SECONDS)
+    except (ChildProcessError, TimeoutError):
         return [False] * len(calls)
 
 

@@ -3,14 +3,20 @@
 import ast
 import builtins
 import dis
+import random
 import sys
-from collections.abc import Collection, Iterable, Iterator
+import traceback
+from collections.abc import Callable, Collection, Container, Iterable, Iterator
 from inspect import getattr_static
-from types import FunctionType, MethodType, ModuleType
+from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.module_variables import iter_variables
-from livehist.shipping.pickling import AnalysisPickler
+from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.module_variables import is_user_function, iter_variables
+from livehist.shipping.pickling import AnalysisPickler, list_code_names
+
+ANY_ATTRIBUTE = ".*"  # The name of an attribute that is computed.
+_CONSTRUCTOR_NAMES = ("__init__", "__post_init__")
 
 
 class Setting(NamedTuple):
@@ -38,6 +44,8 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
             return
         case ast.FunctionDef(name=name) | ast.AsyncFunctionDef(name=name):
             scope = scope or name
+        case ast.Call(func=ast.Name(id="setattr"), args=[_, attribute, _]):
+            yield Setting(scope, "", f".{attribute.value!s}" if isinstance(attribute, ast.Constant) else ANY_ATTRIBUTE)
         case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee)):
             owner, _, name = ast.unparse(callee).rpartition(".")
             yield Setting(scope, owner, name, is_call=True, is_statement=True)
@@ -55,10 +63,18 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
         yield from iter_settings(child, scope)
 
 
+def get_script_namespace() -> dict[str, Any]:
+    """A profiler runs the script with other globals than those of the module `__main__`."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_globals.get("__name__") == "__main__" and is_local_path("__main__", frame.f_code.co_filename):
+            return frame.f_globals
+    return vars(sys.modules["__main__"])
+
+
 def resolve_callee(call: Setting) -> tuple[Any, Any]:
     """Return the callee and the object of which it is an attribute. Raises `AttributeError` if that is local."""
     root_name, *names = filter(None, [*call.owner.split("."), call.name])
-    scopes = vars(sys.modules["__main__"]), vars(builtins), sys.modules
+    scopes = get_script_namespace(), vars(builtins), sys.modules
     if (scope := next((scope for scope in scopes if root_name in scope), None)) is None:
         raise AttributeError(root_name)
     owner, value = None, scope[root_name]
@@ -69,48 +85,116 @@ def resolve_callee(call: Setting) -> tuple[Any, Any]:
     return (value.__func__ if isinstance(value, classmethod | staticmethod) else value), owner
 
 
-def _list_assigned_names(setter: FunctionType) -> set[str]:
-    """Return the globals and attributes that `setter` assigns without reading them."""
-    instructions = [item for item in dis.get_instructions(setter) if item.opcode in dis.hasname]
-    read_names = {item.argval for item in instructions if item.opname.startswith("LOAD_")}
-    global_prefix = "" if setter.__module__ == "__main__" else "."
-    prefixes = {"STORE_ATTR": ".", "STORE_GLOBAL": global_prefix}
-    stores = [item for item in instructions if item.opname in prefixes and item.argval not in read_names]
-    return {prefixes[item.opname] + item.argval for item in stores}
+def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
+    """Return the globals and attributes to which `code` assigns a set value, without reading its own."""
+    global_prefix = "" if namespace.get("__name__") == "__main__" else "."
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    names, read_names = set(), set()
+    for index, item in enumerate(instructions):
+        previous = instructions[index - 1]
+        if item.opname == "LOAD_GLOBAL" or (item.opname == "LOAD_ATTR" and previous.argval in ("self", "cls", 1)):
+            read_names.add(item.argval)  # The argument 1 is that of `COPY`, in an augmented assignment.
+        elif item.opname in ("STORE_ATTR", "STORE_GLOBAL"):
+            source = instructions[index - 2] if item.opname == "STORE_ATTR" else previous
+            if source.opname != "LOAD_CONST" or source.argval:
+                names.add(("." if item.opname == "STORE_ATTR" else global_prefix) + item.argval)
+    return {name for name in names if name.removeprefix(".") not in read_names}
 
 
-def list_explicit_names(
-    settings: Iterable[Setting], pickler: AnalysisPickler, module_names: Collection[str]
-) -> list[str]:
-    """Return the names in the pickled analysis that `settings` assign, directly or through a setter.
+class ScriptCalls:
+    """What the script does other than calling the analysis: its `settings`, and the user's `code` that it may run.
 
-    An attribute or a module's global starts with a dot, unlike a global of the script.
+    Each item of `code` has its globals. The callee of a method of a local variable is known only by its name.
     """
-    namespace, shipped_types = vars(sys.modules["__main__"]), {ModuleType, *map(type, pickler.objects.values())}
-    analysis_scopes = {function.__qualname__ for function in pickler.functions if function.__module__ == "__main__"}
-    settings = [
-        setting
-        for setting in settings
-        if setting.scope not in analysis_scopes
-        if setting.is_call or setting.owner not in namespace or type(namespace[setting.owner]) in shipped_types
-    ]
-    names = {setting.name for setting in settings if not setting.is_call}
-    calls = [setting for setting in settings if setting.is_call and setting.name not in ("process", "__init__")]
-    values = [*pickler.objects.values(), *namespace.values()]
-    values += [value for name in module_names for _, value in iter_variables(name)]
-    functions = [value for value in values if type(value) is FunctionType]
-    callees, local_names = [], set()
-    for call in calls:
-        try:
-            callees.append(resolve_callee(call)[0])
-        except AttributeError:  # Its owner is a local variable, so only its name is known.
-            local_names.add(call.name)
-    callee_ids = set(map(id, callees))
-    setters = [function for function in functions if id(function) in callee_ids or function.__name__ in local_names]
-    setters += [
-        value.fset
-        for value in values
-        if type(value) is property and type(value.fset) is FunctionType and f".{value.fset.__name__}" in names
-    ]
-    names.update(name for setter in setters for name in _list_assigned_names(setter))
-    return sorted(name for name in names if name.removeprefix(".") in pickler.strings)
+
+    def __init__(self, settings: Iterable[Setting], pickler: AnalysisPickler, module_names: Collection[str]) -> None:
+        namespace, shipped_types = get_script_namespace(), {ModuleType, *map(type, pickler.objects.values())}
+        scopes = {function.__qualname__ for function in pickler.functions if function.__module__ == "__main__"}
+        self.settings = [
+            setting
+            for setting in settings
+            if setting.scope not in scopes
+            if setting.is_call or setting.owner not in namespace or type(namespace[setting.owner]) in shipped_types
+        ]
+        self._values = [*pickler.objects.values(), *namespace.values()]
+        self._values += [value for name in module_names for _, value in iter_variables(name)]
+        self._module_names, self._callees = module_names, list[Any]()
+        self._functions_by_name: dict[str, list[FunctionType]] = {}
+        for function in filter(self._is_setter, self._values):
+            self._functions_by_name.setdefault(function.__name__, []).append(function)
+        self.code: dict[CodeType, dict[str, Any]] = {}
+        self._add_script_calls()
+        for frame, _ in traceback.walk_stack(None):  # The submission may be in a module's function.
+            name = str(frame.f_globals.get("__name__"))
+            if name != "__main__" and is_local_path(name, frame.f_code.co_filename):
+                self._add_code(frame.f_code, frame.f_globals)
+
+    def has_call(self, module: ModuleType, *names: str) -> bool:
+        """Return whether the script may call one of the functions `names` of `module`."""
+        functions = [getattr(module, name) for name in names]
+        functions += [function.__func__ for function in functions if isinstance(function, MethodType)]
+        values = [
+            callee for callee, owner in self._callees if type(owner).__module__ != "random" or owner is random._inst
+        ]
+        for code, namespace in self.code.items():
+            values += _list_named_values(code, namespace, lambda _: True)
+        return any(value is function for value in values for function in functions)
+
+    def list_explicit_names(self, strings: Container[str]) -> list[str]:
+        """Return those of `strings` that the script assigns, directly or through a setter.
+
+        An attribute or a module's global starts with a dot, unlike a global of the script.
+        """
+        names = {setting.name for setting in self.settings if not setting.is_call}
+        setters = [(code, namespace) for code, namespace in self.code.items() if code.co_name != "__init__"]
+        setters += [
+            (value.fset.__code__, value.fset.__globals__)
+            for value in self._values
+            if type(value) is property and type(value.fset) is FunctionType and f".{value.fset.__name__}" in names
+        ]
+        names.update(name for setter in setters for name in _list_assigned_names(*setter))
+        names.update(ANY_ATTRIBUTE for code in self.code if "setattr" in code.co_names)
+        return sorted(name for name in names if name == ANY_ATTRIBUTE or name.removeprefix(".") in strings)
+
+    def _is_setter(self, value: Any) -> bool:
+        """A call of `process`, or of a processor, is a trial call."""
+        return is_user_function(value, self._module_names) and value.__name__ not in ("process", "__call__")
+
+    def _add_script_calls(self) -> None:
+        for call in (setting for setting in self.settings if setting.is_call):
+            try:
+                self._callees.append(resolve_callee(call))
+            except AttributeError:
+                self._add_functions(self._functions_by_name.get(call.name, []))
+        self._add_functions([callee for callee, _ in self._callees])
+
+    def _add_functions(self, values: list[Any]) -> None:
+        for value in values:
+            if issubclass(type(value), type):
+                self._add_functions([getattr_static(value, name, None) for name in _CONSTRUCTOR_NAMES])
+            elif self._is_setter(value):
+                self._add_code(value.__code__, value.__globals__)
+
+    def _add_code(self, code: CodeType, namespace: dict[str, Any]) -> None:
+        if code not in self.code:
+            self.code[code] = namespace
+            self._add_functions(_list_named_values(code, namespace, _is_local_module))
+            self._add_functions(
+                [item for name in list_code_names(code) for item in self._functions_by_name.get(name, [])]
+            )
+
+
+def _is_local_module(module: ModuleType) -> bool:
+    return bool(path := vars(module).get("__file__")) and is_local_path(module.__name__, str(path))
+
+
+def _list_named_values(
+    code: CodeType, namespace: dict[str, Any], is_searched: Callable[[ModuleType], bool]
+) -> list[Any]:
+    """Return the globals that `code` names, and the members that it names of the selected modules among them."""
+    names, namespaces, values = set(list_code_names(code)), [namespace], []
+    for namespace in namespaces:  # Grows by the modules.
+        values += (members := [namespace[name] for name in names & namespace.keys()])
+        modules = [value for value in members if type(value) is ModuleType and is_searched(value)]
+        namespaces += [vars(module) for module in modules if all(vars(module) is not item for item in namespaces)]
+    return values

@@ -8,7 +8,7 @@ import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import is_dataclass
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -88,9 +88,8 @@ def list_iterated_variables(
     ]
 
 
-def may_observe_hashes(used_values: list[Any], module_names: Collection[str]) -> bool:
-    """Return whether the code in `used_values` calls `hash`, or builds a set."""
-    functions = [part for part in list_reachable_objects(used_values) if is_user_function(part, module_names)]
+def may_observe_hashes(functions: list[FunctionType]) -> bool:
+    """Return whether one of `functions` calls `hash`, or builds a set."""
     codes = [code for function in functions for code in iter_code_objects(function.__code__)]
     return any(
         _HASHING_NAMES.intersection(code.co_names) or dis.opmap["BUILD_SET"] in code.co_code[::2] for code in codes

@@ -15,7 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options
-from livehist.shipping.explicit_settings import Setting, iter_settings
+from livehist.shipping.explicit_settings import Setting, get_script_namespace, iter_settings
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import is_importable
@@ -46,6 +47,7 @@ class _Statements(NamedTuple):
     script_paths: list[str]
     settings: set[Setting]
     aliases: dict[str, tuple[str, ...]]
+    imported_names: list[tuple[str, ...]]
 
 
 def _parse_target(node: ast.expr, is_container: bool = False, keys: tuple[Any, ...] = ()) -> _Target | None:
@@ -72,7 +74,7 @@ def _list_updated_keys(call: ast.Call) -> list[Any]:
 
 @functools.lru_cache(maxsize=4096)
 def _parse_statements(source: str) -> _Statements:
-    statements, targets = _Statements([], {}, [], set(), {}), []
+    statements, targets = _Statements([], {}, [], set(), {}, []), []
     try:
         with _PARSER_LOCK:
             tree = ast.parse(source)
@@ -104,18 +106,19 @@ def _parse_statements(source: str) -> _Statements:
                     statements.aliases.update(nested.aliases)
             case ast.Import(names=aliases):
                 for alias in aliases:
-                    names = tuple(alias.name.split("."))
+                    statements.imported_names.append(names := tuple(alias.name.split(".")))
                     statements.imports[alias.asname or names[0]] = names if alias.asname else names[:1]
             case ast.ImportFrom(module=str(module_name), names=aliases, level=0):
                 for alias in aliases:
                     statements.imports[alias.asname or alias.name] = (*module_name.split("."), alias.name)
+                    statements.imported_names.append((*module_name.split("."), alias.name))
     statements.targets.extend(filter(None, targets))
     return statements
 
 
 def _iter_statements(namespace: Mapping[str, Any]) -> Iterator[_Statements]:
-    """Yield those of IPython's executed cells and the files that they ran, or else those of the script."""
-    for source in namespace.get("_ih") or ["".join(linecache.getlines(namespace.get("__file__") or ""))]:
+    """Yield those of IPython's executed cells and the files that they ran, and those of the script."""
+    for source in [*namespace.get("_ih", ()), "".join(linecache.getlines(namespace.get("__file__") or ""))]:
         yield (statements := _parse_statements(source))
         for text in statements.script_paths:
             path = os.path.expanduser(text.strip("'\""))
@@ -134,9 +137,21 @@ def _resolve_names(value: Any, names: tuple[str, ...]) -> tuple[Variable | None,
     return Variable(path[0], ".".join(path[1:])) if path else None, value
 
 
-def _iter_assignments() -> Iterator[tuple[Variable, Any, _Target]]:
-    """Yield each assigned variable and its current value."""
-    namespace = vars(sys.modules["__main__"])
+def _iter_setup_namespaces(shipped_names: Container[str]) -> Iterator[Mapping[str, Any]]:
+    """Yield the globals of the script, and of the local modules that it imports and the analysis does not."""
+    namespaces = [get_script_namespace()]
+    for namespace in namespaces:  # Grows by the imported modules.
+        yield namespace
+        imports = (names for statements in _iter_statements(namespace) for names in statements.imported_names)
+        for name in sorted({".".join(names[:length]) for names in imports for length in range(1, len(names) + 1)}):
+            members = getattr(sys.modules.get(name), "__dict__", {})
+            path = str(members.get("__file__"))
+            is_setup_module = name not in shipped_names and path.endswith(".py") and is_local_path(name, path)
+            namespaces += [members] if is_setup_module and all(members is not item for item in namespaces) else []
+
+
+def _iter_assignments(namespace: Mapping[str, Any]) -> Iterator[tuple[Variable, Any, _Target]]:
+    """Yield each variable that the source of `namespace` assigns, and its current value."""
     all_statements = list(_iter_statements(namespace))
     imports = {name: names for statements in all_statements for name, names in statements.imports.items()}
     aliases = {name: names for statements in all_statements for name, names in statements.aliases.items()}
@@ -178,7 +193,8 @@ def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> Conta
 def add_library_settings(changes: ModuleChanges, libraries: Container[str]) -> None:
     """Add the assignments to those of `libraries` that are not in the standard library."""
     behavior = getattr(sys.modules.get("awkward"), "behavior", None)  # It is shipped by itself.
-    for variable, value, target in _iter_assignments():
+    namespaces = _iter_setup_namespaces(changes.expected_import.module_names)
+    for variable, value, target in (item for namespace in namespaces for item in _iter_assignments(namespace)):
         package = variable.module_name.partition(".")[0]
         if package not in libraries or package in ("livehist", *sys.stdlib_module_names) or value is behavior:
             continue
@@ -203,4 +219,4 @@ def list_pandas_options(libraries: Container[str]) -> dict[str, str]:
 
 
 def list_explicit_settings() -> set[Setting]:
-    return {item for statements in _iter_statements(vars(sys.modules["__main__"])) for item in statements.settings}
+    return {item for statements in _iter_statements(get_script_namespace()) for item in statements.settings}

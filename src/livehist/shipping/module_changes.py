@@ -9,6 +9,7 @@ import importlib
 import os
 import sys
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -18,7 +19,6 @@ from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder
 from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.bundle_files import BundleFiles
-from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import Candidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
@@ -35,7 +35,13 @@ from livehist.shipping.module_variables import (
     find_used_names,
     iter_variables,
 )
-from livehist.shipping.pickling import AnalysisPickler, is_loaded_specially, is_plain_member, list_code_names
+from livehist.shipping.pickling import (
+    AnalysisPickler,
+    CachedFunction,
+    is_loaded_specially,
+    is_plain_member,
+    list_code_names,
+)
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.reference_import import (
@@ -68,6 +74,7 @@ class ModuleChanges(NamedTuple):
     expected_import: ExpectedImport = ExpectedImport()
     absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
+    subclasses: Collection[type] = ()  # From `list_subclasses`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -75,6 +82,10 @@ class ChangedValueThatCannotBePickled:
 
     def __bool__(self) -> bool:
         raise TypeError("the analysis uses a module variable whose value in the client could not be shipped")
+
+
+class DeletedValue:
+    """Stands for a variable that the import creates, and that the client lacks."""
 
 
 class ContainerItems(NamedTuple):
@@ -97,6 +108,7 @@ class AnalysisWithChanges:
     _detached: Mapping[Variable, list[Any]] = {}
 
     def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
+        self._subclasses = changes.subclasses  # First, so that they are created in their order.
         self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
         self._modifiable_variables, self._detached = changes.modifiable_variables, changes.detached
 
@@ -107,6 +119,9 @@ class AnalysisWithChanges:
         for variable, value in self._values.items():
             if isinstance(value, ContainerItems):
                 _fill_container(getattr(*variable.find_owner()), *value)
+            elif isinstance(value, DeletedValue):
+                with suppress(AttributeError):  # Its owner was deleted too.
+                    delattr(*variable.find_owner())
             else:
                 variable.set_value(value)
 
@@ -133,7 +148,9 @@ def list_changed_variables(analysis: Any) -> list[Variable]:
         analysis = analysis._analysis
     if not isinstance(analysis, AnalysisWithChanges):
         return []
-    variables = [variable for variable, value in analysis._values.items() if not isinstance(value, ContainerItems)]
+    variables = [
+        variable for variable, value in analysis._values.items() if not isinstance(value, ContainerItems | DeletedValue)
+    ]
     return [variable for variable in variables if variable not in analysis._modifiable_variables]
 
 
@@ -238,6 +255,8 @@ def find_module_changes(
                 "Ship data with files=[...], or call importlib.reload on its module"
             )
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
+    for variable in () if REFLECTION_NAMES.isdisjoint(compared_names) else comparison.other_variables:
+        changes.values[variable] = DeletedValue()
     for variable in comparison.differences:
         is_named = variable.global_name in used_names
         changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
@@ -265,7 +284,7 @@ def find_module_changes(
     finder = AliasFinder(pickler.objects.values(), module_names)
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
         is_imported = variable not in changes.values and variable.module_name in comparison.module_names
-        if is_imported and not has_plain_entries(value) and (shared_objects := finder.list_shared_objects(value)):
+        if is_imported and type(value) is not CachedFunction and (shared_objects := finder.list_shared_objects(value)):
             if isinstance(_pickle_value(variable, value), bytes):
                 changes.values[variable] = value
                 changes.modifiable_variables.append(variable)

@@ -1,5 +1,6 @@
 """The variables of shipped modules, and those among them that an analysis may use."""
 
+import enum
 import operator
 import sys
 from collections import defaultdict
@@ -8,7 +9,9 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import list_reachable_objects
+from livehist.shipping.instance_attributes import get_defined_attribute
 from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.model_defaults import DEFAULTS_NAME, list_field_class_names, set_model_defaults
 from livehist.shipping.pickling import EVALUATION_NAMES, is_importable, list_code_names
 from livehist.shipping.value_digests import compute_digest, list_members
 
@@ -47,12 +50,17 @@ class Variable(NamedTuple):
         return list_members(owner).get(name)
 
     def set_value(self, value: Any) -> None:
-        setattr(*self.find_owner(), value)
+        owner, name = self.find_owner()
+        if name == DEFAULTS_NAME:
+            set_model_defaults(owner, value)
+        else:
+            setattr(owner, name, value)
 
     def is_defined_as(self, value: Any) -> bool:
         """Return whether `value` comes from a `def` or `class` statement at this path."""
         is_definition = callable(value) or isinstance(value, classmethod)
-        return is_definition and (getattr(value, "__module__", None), getattr(value, "__qualname__", None)) == self
+        names = tuple(get_defined_attribute(value, name) for name in ("__module__", "__qualname__"))
+        return is_definition and names == self
 
     def compute_digest(self, value: Any, directories: Iterable[str]) -> bytes:
         """Include the members of a class or function, unless those are variables themselves."""
@@ -74,6 +82,8 @@ def iter_variables(module_name: str, owner: Any = None, prefix: str = "") -> Ite
             yield variable, value
         if variable.is_defined_as(value):
             yield from iter_variables(module_name, value, f"{variable.path}.")
+            for member in value._member_map_.values() if issubclass(type(value), enum.EnumType) else ():
+                yield from iter_variables(module_name, member, f"{variable.path}.{member.name}.")
 
 
 def is_user_function(value: Any, shipped_names: Container[str]) -> bool:
@@ -97,4 +107,5 @@ def find_used_names(root_names: Iterable[str], values: Mapping[Variable, Any]) -
                 names.update([item.__qualname__.partition(".")[0], *list_code_names(item.__code__)])
             elif issubclass(type(item), type):
                 names.update(base.__qualname__.partition(".")[0] for base in (*item.__mro__, type(item)))
+                names.update(list_field_class_names(item))
     return used_names

@@ -18,6 +18,10 @@ def is_jitclass_instance_type(value: Any) -> bool:
     return _is_instance(value, "numba.core.types.misc", "ClassInstanceType")
 
 
+def is_jitclass_instance(value: Any) -> bool:
+    return is_jitclass_instance_type(vars(type(value)).get("_numba_type_"))
+
+
 def is_typed_container(value: Any) -> bool:
     return _is_instance(value, "numba.typed.typeddict", "Dict") or _is_instance(value, "numba.typed.typedlist", "List")
 

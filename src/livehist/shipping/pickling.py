@@ -13,7 +13,7 @@ import random
 import re
 import sys
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from contextvars import Context, ContextVar
@@ -38,6 +38,7 @@ from livehist.shipping.instance_attributes import get_defined_attribute, reduce_
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.set_restoration import restore_set
+from livehist.shipping.unshipped_globals import add_placeholders
 
 CachedFunction: Any = type(functools.cache(len))
 # Code that uses one of these can name a global in a string. `query` is that of pandas, and `evaluate` that of numexpr.
@@ -73,7 +74,7 @@ def _get_global_generator(index: int) -> Any:
     return list_global_generators()[index]
 
 
-def _is_replaced_module(module: ModuleType) -> bool:
+def is_replaced_module(module: ModuleType) -> bool:
     """Return whether `module` is a local one whose name now stands for another."""
     path = vars(module).get("__file__")
     return sys.modules.get(module.__name__) is not module and bool(path) and is_local_path(module.__name__, str(path))
@@ -180,6 +181,13 @@ def _is_plain_set_subclass(value_type: type) -> bool:
     return all(getattr(value_type, name) is getattr(base, name) for name in names)
 
 
+def _lacks_pickled_attributes(value: Any) -> bool:
+    """`defaultdict` omits those of a subclass."""
+    if not issubclass(type(value), defaultdict) or not get_defined_attribute(value, "__dict__"):
+        return False
+    return inspect.getattr_static(value, "__reduce__") is vars(defaultdict)["__reduce__"]
+
+
 def list_code_names(code: CodeType) -> list[str]:
     return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
@@ -264,7 +272,7 @@ class AnalysisPickler(cloudpickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, ModuleType):
-            if _is_replaced_module(value):
+            if is_replaced_module(value):
                 members = {name: item for name, item in vars(value).items() if name != "__builtins__"}
                 return dynamic_subimport, (value.__name__, {}), members
             self.module_names.add(value.__name__)
@@ -301,6 +309,9 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _reduce_thread_local(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
+        elif _lacks_pickled_attributes(value):
+            constructor, arguments, _, *items = value.__reduce__()
+            return constructor, arguments, vars(value), *items
         elif _is_plain_set_subclass(type(value)):
             return rebuild_set_subclass, (type(value), list(value)), value.__reduce__()[2]
         return self._reductions.get(id(value)) or reduce_with_attributes(value)
@@ -319,6 +330,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             if self._evaluated_names and not EVALUATION_NAMES.isdisjoint(list_code_names(function.__code__)):
                 names = sorted(function.__globals__.keys() & self._evaluated_names)
                 reduction[2][1]["__globals__"] |= {name: function.__globals__[name] for name in names}
+            if function.__globals__.get("__name__") == "__main__" and "globals" in list_code_names(function.__code__):
+                return add_placeholders(function, reduction)
         return reduction
 
     def _reduce_class(self, value: type) -> Any:

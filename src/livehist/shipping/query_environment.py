@@ -48,6 +48,10 @@ class QueryEnvironment(Struct, frozen=True):
     time_zone: bytes = b""
     set_orders: dict[int, list[int]] = {}
     module_set_orders: bytes = b""
+    call_settings: str = ""
+    generator_digests: dict[str, bytes] = {}
+    arguments: list[bytes] = []
+    file_times: dict[bytes, tuple[int, int]] = {}
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:

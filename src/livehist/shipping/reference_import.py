@@ -16,9 +16,10 @@ import tempfile
 import threading
 import traceback
 from collections import ChainMap
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
-from pathlib import Path
+from pathlib import Path, PosixPath
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from cachetools import LRUCache, cached
@@ -26,7 +27,7 @@ from cachetools import LRUCache, cached
 from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bundle_files import BundleFiles
-from livehist.shipping.child_call import call_in_child
+from livehist.shipping.child_call import call_in_child, call_in_interpreter
 from livehist.shipping.local_modules import get_module_name, is_local_path, list_import_roots
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.query_environment import Variables
@@ -40,6 +41,7 @@ _SYSTEM_DIRECTORIES = ("/dev/", "/proc/", "/sys/", "/usr/")
 
 # Packages that raised in a child. They are imported again too, since a library may refuse a second registration.
 _stateful_packages: set[str] = set()
+_unforkable_imports: set[tuple[str, ...]] = set()  # The module names of those that hung or crashed in a fork.
 
 
 class Comparison(NamedTuple):
@@ -198,9 +200,9 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     return comparison
 
 
-def _import_or_fail(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
+def _import_or_fail(request: _Request, values: Mapping[Variable, Any], directory: str) -> Comparison | _Failure:
     try:
-        return import_modules(directory)
+        return _import_modules(request, values, directory)
     except BaseException as error:
         frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename.startswith(directory)]
         lines = [*traceback.format_list(frames), *traceback.format_exception_only(error)]
@@ -208,12 +210,21 @@ def _import_or_fail(import_modules: Callable[[str], Comparison], directory: str)
         return _Failure("".join(lines).replace(directory + os.sep, "").rstrip(), module_name.partition(".")[0])
 
 
-def _fork_import(import_modules: Callable[[str], Comparison], directory: str) -> Comparison | _Failure:
+def _repeat_import(request: _Request, values: Mapping[Variable, Any], directory: str) -> Comparison | _Failure:
+    """Some libraries' thread pools do not survive a fork. A new interpreter gets only the client's plain values."""
     try:
-        return call_in_child(lambda: _import_or_fail(import_modules, directory), IMPORT_TIMEOUT_SECONDS)
+        if request.module_names not in _unforkable_imports:
+            with suppress(ChildProcessError):
+                function = functools.partial(_import_or_fail, request, values, directory)
+                return call_in_child(function, directory, IMPORT_TIMEOUT_SECONDS)
+            _unforkable_imports.add(request.module_names)
+        plain_types = (*SCALAR_TYPES, PosixPath)
+        values = {key: value if type(value) in plain_types else SimpleNamespace() for key, value in values.items()}
+        function = functools.partial(_import_or_fail, request, values, directory)
+        return call_in_interpreter(function, directory, IMPORT_TIMEOUT_SECONDS)
     except TimeoutError:
         return _Failure(f"the import took more than {IMPORT_TIMEOUT_SECONDS} s", "")
-    except EOFError:
+    except ChildProcessError:
         return _Failure("the import crashed", "")
 
 
@@ -232,8 +243,8 @@ def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Ma
             path = Path(directory, relative_path)
             path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(content)
-        arguments = functools.partial(_import_modules, request, values), os.path.realpath(directory)
-        while isinstance(result := _fork_import(*arguments), _Failure) and _can_import_again(result.package):
+        arguments = request, values, os.path.realpath(directory)
+        while isinstance(result := _repeat_import(*arguments), _Failure) and _can_import_again(result.package):
             _stateful_packages.add(result.package)
     if isinstance(result, _Failure):
         raise InvalidRequestError(

@@ -5,10 +5,12 @@ A pickle would not do: it depends on the identity of strings, and fails as a who
 
 import argparse
 import dis
+import enum
 import functools
 import re
+import sys
 import threading
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -21,9 +23,19 @@ import numpy as np
 import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
-from livehist.shipping.numba_objects import is_jitclass
+from livehist.shipping.instance_attributes import get_defined_attribute
+from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
+from livehist.shipping.numba_objects import is_jitclass, is_jitclass_instance
 from livehist.shipping.output_devices import get_stream_names, is_console
-from livehist.shipping.pickling import AnalysisPickler, get_context_values, is_importable, list_global_generators
+from livehist.shipping.pickling import (
+    AnalysisPickler,
+    CachedFunction,
+    get_context_values,
+    is_importable,
+    is_replaced_module,
+    list_global_generators,
+)
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
@@ -32,6 +44,8 @@ MAX_DEPTH = 200
 _CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
 _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
 _PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
+_BUILTIN_ATTRIBUTE = re.compile(r"_.*_|cache_clear|cache_parameters")
+_PICKLING_NAMES = frozenset({"__getstate__", "__reduce__", "__reduce_ex__"})
 _DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pandas"})
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
 
@@ -89,10 +103,24 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
     return None
 
 
-def list_members(owner: Any) -> dict[str, Any]:
-    """Return the assignable attributes of a module, class or function, without the interpreter's own."""
-    if not isinstance(owner, ModuleType | type | FunctionType):
+def _is_user_class(value_type: type) -> bool:
+    path = getattr(sys.modules.get(value_type.__module__), "__file__", None)
+    return bool(path) and is_local_path(value_type.__module__, str(path))
+
+
+def _list_added_attributes(owner: Any) -> dict[str, Any]:
+    """Return the user's attributes of an enum's member, a cached function or an instance of a decorator."""
+    attributes = get_defined_attribute(owner, "__dict__") or {}
+    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or _is_user_class(type(owner)))
+    if not (is_decorator or issubclass(type(owner), enum.Enum)):
         return {}
+    return {name: item for name, item in attributes.items() if not _BUILTIN_ATTRIBUTE.fullmatch(name)}
+
+
+def list_members(owner: Any) -> dict[str, Any]:
+    """Return the assignable attributes of a module or definition, without the interpreter's own."""
+    if not isinstance(owner, ModuleType | type | FunctionType):
+        return _list_added_attributes(owner)
     if is_jitclass(owner):  # Its own are numba's, and differ in each import.
         return list_members(owner.__base__)  # type: ignore[union-attr]
     members = {
@@ -103,6 +131,10 @@ def list_members(owner: Any) -> dict[str, Any]:
     if isinstance(owner, FunctionType):
         members.pop("_clear_cache", None)  # A bound method of the cache of `singledispatch`.
         members |= {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}
+    elif isinstance(owner, type) and issubclass(owner, tuple) and members.get("_field_defaults"):
+        members["__new__"] = owner.__new__  # It has the defaults of a named tuple.
+    elif isinstance(owner, type) and (defaults := get_model_defaults(owner)):
+        members[DEFAULTS_NAME] = defaults
     return members
 
 
@@ -119,6 +151,12 @@ def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -
     return settings
 
 
+def _may_omit_attributes(value_type: type) -> bool:
+    """Return whether the pickling of the user's class `value_type` is its own, or that of `defaultdict`."""
+    bases = [base for base in value_type.__mro__[:-1] if not _PICKLING_NAMES.isdisjoint(vars(base))]
+    return bool(bases) and _is_user_class(value_type) and (bases[0] is defaultdict or _is_user_class(bases[0]))
+
+
 def _list_parts(value: Any) -> Sequence[Any]:
     if type(value) in (list, tuple):
         return [repr(value)] if _NUMBER_TYPES.issuperset(map(type, value)) else list(value)
@@ -126,7 +164,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
         return [list(value), list(value.values())]
     match value:
         case ModuleType():
-            return [value.__name__]
+            return [value.__name__, list_members(value)] if is_replaced_module(value) else [value.__name__]
         case PurePath():
             return [str(value)]
         case re.Pattern():
@@ -153,9 +191,12 @@ def _list_parts(value: Any) -> Sequence[Any]:
         return [value.__module__, value.__qualname__]
     if (parts := _list_definition_parts(value)) is not None:
         return [parts, list_members(value)]
+    if is_jitclass_instance(value):
+        return [getattr(value, name) for name in value._numba_type_.struct]
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
-    return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5])]
+    attributes = [get_defined_attribute(value, "__dict__")] if _may_omit_attributes(type(value)) else []
+    return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5]), *attributes]
 
 
 def _list_structure_parts(

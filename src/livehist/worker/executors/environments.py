@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from livehist.environment.store import EnvironmentStore
+from livehist.errors import UnavailableError
 from livehist.executor.protocol import TemplateSettings
 from livehist.model.queries import Lock
 from livehist.system.directory_removal import remove_directory
@@ -15,6 +16,10 @@ from livehist.worker.executors.templates import Templates, UserEnvironment
 MAX_STARTED_COUNT = 8  # Unless more are in use. Each holds about 200 MB.
 MAX_STARTS_PER_USER = 2
 FAILURE_SECONDS = 60.0
+
+
+class _TemplateStartError(UnavailableError):
+    """The template has exited or timed out without an exception of its own."""
 
 
 class EnvironmentKey(NamedTuple):
@@ -28,6 +33,12 @@ class EnvironmentKey(NamedTuple):
 class _Started(NamedTuple):
     templates: Templates
     resources: AsyncExitStack
+
+
+def _get_retry_delay(key: EnvironmentKey, start: asyncio.Task[_Started]) -> float:
+    """A build would probably fail again, unlike the start of a template that was killed."""
+    was_killed = not start.cancelled() and isinstance(start.exception(), _TemplateStartError)
+    return FAILURE_SECONDS if key.lock and not was_killed else 0.0
 
 
 class EnvironmentTemplates:
@@ -48,9 +59,7 @@ class EnvironmentTemplates:
         while True:
             if (start := self._starts.pop(key, None)) is None:
                 start = asyncio.create_task(self._start_environment(key, writable_directory))
-                start.add_done_callback(
-                    lambda _: call_later(FAILURE_SECONDS * bool(key.lock), self.forget_failure, key)
-                )
+                start.add_done_callback(lambda task: call_later(_get_retry_delay(key, task), self.forget_failure, key))
             self._starts[key] = start
             started = await asyncio.shield(start)
             if self._starts.get(key) is start:  # Otherwise it was evicted before this task resumed.
@@ -96,7 +105,10 @@ class EnvironmentTemplates:
                 await asyncio.wait(self._evictions)
             templates = Templates(self._settings, environment, key.hash_secret)
             resources.push_async_callback(templates.close)
-            await templates.get_template()
+            try:
+                await templates.get_template()
+            except UnavailableError as error:
+                raise _TemplateStartError(*error.args) from None
             return _Started(templates, resources.pop_all())
 
     async def _is_within_limits(self) -> bool:

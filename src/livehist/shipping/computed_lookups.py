@@ -1,0 +1,55 @@
+"""The script's globals and classes that an analysis finds without naming them, and that a pickle therefore lacks."""
+
+import dis
+import itertools
+import sys
+from collections.abc import Collection, Iterable
+from types import FunctionType
+from typing import Any
+
+from livehist.errors import InvalidRequestError
+from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.pickling import list_code_names
+
+
+def list_affixed_names(function: FunctionType) -> set[str]:
+    """Return the globals that start or end with a string of a `function` that calls `globals`, such as "cut_"."""
+    if "globals" not in list_code_names(function.__code__):
+        return set()
+    constants = (item for code in iter_code_objects(function.__code__) for item in code.co_consts)
+    constants = (part for item in constants for part in (item if type(item) is tuple else [item]))
+    affixes = tuple(item for item in constants if type(item) is str and item.strip("_"))
+    return {name for name in function.__globals__ if name.startswith(affixes) or name.endswith(affixes)}
+
+
+def check_script_lookups(functions: Iterable[FunctionType]) -> None:
+    """An executor's `__main__` is its own, so it has none of the script's globals."""
+    for function in functions:
+        codes = iter_code_objects(function.__code__) if "modules" in list_code_names(function.__code__) else ()
+        for first, second in (pair for code in codes for pair in itertools.pairwise(dis.get_instructions(code))):
+            name = function.__globals__.get("__name__") if second.argval == "__name__" else second.argval
+            if first.argval == "modules" and name == "__main__":
+                raise InvalidRequestError(
+                    f"the analysis was refused: {function.__qualname__} takes the script from sys.modules, which "
+                    "has another on the workers. Use a dict, or move the function and those globals to a module"
+                )
+
+
+def _is_user_class(value: Any) -> bool:
+    if not issubclass(type(value), type):
+        return False
+    path = getattr(sys.modules.get(value.__module__), "__file__", None)
+    return value.__module__ == "__main__" or bool(path and is_local_path(value.__module__, path))
+
+
+def list_subclasses(
+    functions: Iterable[FunctionType], values: Iterable[Any], module_names: Collection[str]
+) -> list[type]:
+    """Return the descendants of the user's classes in `values` that no import creates, if `functions` ask for any."""
+    if not any("__subclasses__" in list_code_names(function.__code__) for function in functions):
+        return []
+    classes, subclasses = list(filter(_is_user_class, values)), dict[type, None]()
+    for base in classes:  # Grows by the subclasses.
+        classes += (new_classes := [item for item in type.__subclasses__(base) if item not in subclasses])
+        subclasses |= dict.fromkeys(new_classes)
+    return [item for item in subclasses if _is_user_class(item) and item.__module__ not in module_names]

@@ -1,0 +1,114 @@
+"""Changes to a module that are outside the plain values of its globals and classes."""
+
+import os
+import sys
+
+import pytest
+
+from livehist.errors import LivehistError
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+HEADER = "import collections, enum, functools, importlib.util, os, typing\n"
+LOADER = """
+def load_config(path):
+    specification = importlib.util.spec_from_file_location("config", path)
+    specification.loader.exec_module(module := importlib.util.module_from_spec(specification))
+    return module
+config = load_config("configs/first.py")
+"""
+DECORATOR = """
+class Cut:
+    def __init__(self, function): functools.update_wrapper(self, function); self.cut = 1
+    def __call__(self): return self.cut
+@Cut
+def get_cut(): pass
+"""
+
+
+def load_changed_module(project, source, expression, change):
+    analysis = project.load_module(f"{HEADER}{source}\ndef process(events): return [{expression}]")
+    exec(change, analysis.__globals__)
+    return analysis
+
+
+@pytest.mark.parametrize(
+    ("source", "expression", "change"),
+    [
+        ("CUT = 1", "globals().get('CUT', 2)", "del CUT"),
+        (LOADER, "config.CUT", "config.CUT = 2"),
+        (LOADER, "config.get_cut()", "config = load_config('configs/second.py')"),
+        (DECORATOR, "get_cut()", "get_cut.cut = 2"),
+        ("class Year(enum.Enum):\n A = 1\n def __init__(self, _): self.cut = 1", "Year.A.cut", "Year.A.cut = 2"),
+        ("@functools.cache\ndef load(): pass\nload.cut = 1", "load.cut", "load.cut = 2"),
+        ("class Table(collections.defaultdict): cut = 1\nTABLE = Table()", "TABLE.cut", "TABLE.cut = 2"),
+    ],
+)
+def test_change_is_shipped(project, source, expression, change):
+    for name, cut in {"first": 1, "second": 2}.items():
+        project.write_file(f"configs/{name}.py", f"CUT = {cut}\ndef get_cut(): return CUT")
+    analysis = load_changed_module(project, source, expression, change)
+    assert project.compute_outputs(analysis, files=["configs"]) == [2] * 3
+
+
+@pytest.mark.parametrize(
+    ("source", "change"),
+    [
+        ("class Table:\n def __getstate__(self): return {}\nTABLE = Table(); TABLE.cut = 1", "TABLE.cut = 2"),
+        (
+            "import numba\n@numba.experimental.jitclass\nclass Table:\n cut: int\n def __init__(self): self.cut = 1\n"
+            "TABLE = Table()",
+            "TABLE.cut = 2",
+        ),
+    ],
+)
+def test_change_that_no_pickle_holds_fails_the_query(project, source, change):
+    analysis = load_changed_module(project, source, "TABLE.cut", "")
+    assert project.compute_outputs(analysis) == [1] * 3
+    exec(change, analysis.__globals__)
+    with pytest.raises(LivehistError, match=r"TABLE|'cut'"):
+        project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("base", ["typing.NamedTuple", "pydantic.BaseModel"])
+def test_default_of_a_field_is_that_of_the_client(project, monkeypatch, base):
+    pytest.importorskip("pydantic")
+    monkeypatch.setenv("ANALYSIS_CUT", "2")
+    source = f"import pydantic\nclass Cuts({base}):\n cut: int = int(os.getenv('ANALYSIS_CUT', 1))\n"
+    source += "class Config(pydantic.BaseModel):\n cuts: Cuts"
+    analysis = load_changed_module(project, source, "Cuts().cut" if "Tuple" in base else "Config(cuts={}).cuts.cut", "")
+    assert project.compute_outputs(analysis) == [2] * 3
+
+
+@pytest.mark.parametrize("value", ["int(os.getenv('ANALYSIS_CUT', 1))", "numpy.int64(os.getenv('ANALYSIS_CUT', 1))"])
+def test_kernel_that_the_import_compiles_with_another_value_is_refused(project, monkeypatch, value):
+    monkeypatch.setenv("ANALYSIS_CUT", "2")
+    source = f"import numba, numpy\nCUT = {value}\n@numba.njit('i8()')\ndef get_cut(): return CUT"
+    analysis = load_changed_module(project, source, "get_cut()", "")
+    with pytest.raises(LivehistError, match="compiled into get_cut"):
+        project.compute_outputs(analysis)
+    assert project.compute_outputs(analysis, environment={"ANALYSIS_CUT": "2"}) == analysis(None) * 3
+
+
+def test_processor_with_a_cached_method_may_assign_attributes_after_a_trial_call(project):
+    processor = project.load_module("""
+        import functools
+        class Processor:
+            @functools.cache
+            def load_weight(self, year): return 3
+            def __call__(self, events):
+                self.event_count = len(events)
+                return self.event_count * self.load_weight(2018)
+        process = Processor
+    """)()
+    processor([1, 2])
+    assert project.compute_outputs(processor) == 90
+
+
+@pytest.mark.parametrize("statement", ["threading.Event().wait()", "os._exit(1)"])
+def test_import_that_does_not_survive_a_fork_is_repeated_in_a_new_interpreter(project, monkeypatch, statement):
+    monkeypatch.setattr("livehist.shipping.child_call._IDLE_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr("livehist.shipping.reference_import._unforkable_imports", set())
+    monkeypatch.setattr(sys, "client_pid", os.getpid(), raising=False)
+    source = f"import sys, threading\nif getattr(sys, 'client_pid', os.getpid()) != os.getpid(): {statement}\n"
+    analysis = load_changed_module(project, source + "CUTS, SCALE = [1], 1", "CUTS[0] * SCALE", "CUTS[0] = SCALE = 2")
+    assert project.compute_outputs(analysis) == [4] * 3

@@ -1,0 +1,191 @@
+"""State of a script's process that no pickled variable holds. The truth is a call in the script's own process."""
+
+import ast
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from livehist.errors import QueryFailedError
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+HEADER = """
+import livehist, sys
+def run_query(analysis, **arguments):
+    try: return livehist.run_local(analysis, "events.root", **arguments).outputs
+    except livehist.errors.LivehistError as error: return str(error)
+"""
+
+
+def run_script(project, source, *arguments):
+    """Return the variable `result` of a script that may call `run_query`."""
+    project.write_file("script.py", f"{HEADER}{textwrap.dedent(source)}\nprint(repr(result))")
+    output = subprocess.check_output([sys.executable, "script.py", *arguments], text=True, timeout=300)
+    return ast.literal_eval(output.splitlines()[-1])
+
+
+def test_function_reads_the_arguments_of_the_script_except_credentials(project):
+    source = """
+        import argparse
+        def process(events):
+            parser = argparse.ArgumentParser()
+            parser.add_argument("--cut", default=20, type=int)
+            return [parser.parse_known_args()[0].cut, *sys.argv[3:]]
+        import importlib
+        result = run_query(process), run_query(lambda _: vars(importlib.import_module("sys"))["ARGV".lower()][1:])
+    """
+    outputs = run_script(project, source, "--cut", "50", "--token", "abc", "--password=abc")
+    assert outputs == ([50, "--token", "withheld", "--password=withheld"], [])
+
+
+def test_settings_of_numpy_decimal_and_warnings_apply_to_the_analysis(project):
+    source = """
+        import decimal, numpy, warnings
+        def process(events):
+            try: numpy.log(numpy.zeros(1))
+            except Exception as error: return [type(error).__name__]
+            return [str(numpy.array([1 / 3])), str(decimal.Decimal("2.5").quantize(1))]
+        numpy.set_printoptions(precision=2)
+        decimal.getcontext().rounding = decimal.ROUND_HALF_UP
+        result = run_query(process)
+        warnings.simplefilter("error", RuntimeWarning)
+        result += run_query(process)
+        numpy.seterr(all="raise")
+        result += run_query(process)
+    """
+    assert run_script(project, source) == ["[0.33]", "3", "RuntimeWarning", "FloatingPointError"]
+
+
+@pytest.mark.parametrize("statement", ["numpy.random.seed(seed); random.seed(seed)", "seeding.seed_all(seed)"])
+def test_seed_of_a_global_generator_selects_the_streams(project, statement):
+    source = "import numpy as np, random\ndef seed_all(seed): np.random.seed(seed), random.seed(seed)"
+    project.write_file("seeding.py", source)
+    source = f"""
+        import numpy, random, seeding
+        result = []
+        for seed in (1, 2, 1):
+            {statement}
+            result.append(run_query(lambda _: [numpy.random.random(), random.random()], chunk_size=15))
+    """
+    first, second, third = run_script(project, source)
+    assert first == third
+    assert len({*first, *second}) == 8
+
+
+def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(project):
+    source = """
+        import numpy, random
+        random.Random(1).seed(2)
+        result = run_query(lambda _: [numpy.random.random(), random.random()])
+    """
+    assert run_script(project, source) == run_script(project, source)
+
+
+def test_globals_are_found_by_a_computed_name_or_refused(project):
+    source = """
+        YEAR, SCALE_2018, OFFSET = 2018, 3, 5
+        def cut_high(): return 7
+        result = [
+            run_query(lambda _: globals().get(f"SCALE_{YEAR}", 1)),
+            run_query(lambda _: [cut() for name, cut in globals().items() if name.startswith("cut_")]),
+            run_query(lambda _: 1 + globals().get("offset".upper(), 0)),
+            run_query(lambda _: getattr(sys.modules[__name__], "OFFSET", 0)),
+        ]
+    """
+    scale, cuts, offset, attribute = run_script(project, source)
+    assert (scale, cuts) == (3, [7])
+    assert "OFFSET" in offset
+    assert "sys.modules" in attribute
+
+
+def test_subclasses_that_the_script_defines_are_found_in_their_order(project):
+    project.write_file(
+        "cuts.py", "class Cut: pass\nclass First(Cut): pass\ndef list_cuts(): return Cut.__subclasses__()"
+    )
+    source = """
+        import cuts
+        class Second(cuts.Cut): pass
+        class Third(cuts.Cut): pass
+        class Nested(Second): pass
+        def process(events): return [item.__name__ for item in (Third, *cuts.list_cuts(), *Second.__subclasses__())]
+        result = run_query(process, chunk_size=15)
+    """
+    assert run_script(project, source) == ["Third", "First", "Second", "Third", "Nested"] * 2
+
+
+def test_assignment_to_a_package_in_a_module_that_only_the_script_imports_is_repeated(project):
+    project.write_file("common_setup.py", "import cachetools\ncachetools.SCALE = 3")
+    source = "import cachetools, common_setup\nresult = run_query(lambda _: cachetools.SCALE)"
+    assert run_script(project, source) == 3
+
+
+@pytest.mark.parametrize("launcher", ["cProfile -o profile.out", "IPython --HistoryManager.enabled=False"])
+def test_assignment_to_a_package_is_repeated_under_a_launcher(project, launcher):
+    pytest.importorskip(launcher.split()[0])
+    source = "import cachetools\ncachetools.SCALE = 3\nprint(run_query(lambda _: cachetools.SCALE))"
+    project.write_file("script.py", HEADER + source)
+    command, variables = [sys.executable, "-m", *launcher.split(), "script.py"], {"IPYTHONDIR": str(project.directory)}
+    assert subprocess.check_output(command, env=os.environ | variables, text=True, timeout=300).endswith("3\n")
+
+
+def test_setting_from_a_configuration_is_not_taken_for_that_of_a_trial_call(project):
+    project.write_file(
+        "analysis.py",
+        """
+        class Processor:
+            def __init__(self, config=None):
+                self.scale = None
+                if config: self.load_config(config)
+            def load_config(self, config): self.scale = config["scale"]
+            def __call__(self, events):
+                if self.scale is None: self.scale = len(events)
+                return self.scale
+        """,
+    )
+    project.write_file(
+        "driver.py",
+        """
+        def main(processor, options, run_query):
+            processor.scale = options.scale
+            return run_query(processor)
+        """,
+    )
+    header = "import analysis, driver, types\nprocessor = analysis.Processor.__new__(analysis.Processor)\n"
+    for source in (
+        "result = run_query(analysis.Processor({'scale': 5}))",
+        "for name in ['scale']: setattr(processor, name, 5)\nresult = run_query(processor)",
+        "result = [driver.main][0](processor, types.SimpleNamespace(scale=5), run_query)",
+    ):
+        assert run_script(project, header + source) == 5
+
+
+@pytest.mark.parametrize("key", ["os.path.getmtime", "lambda path: pathlib.Path(path).stat().st_mtime_ns"])
+def test_shipped_files_have_the_times_of_the_client(project, key):
+    for name, seconds in {"a": 3000, "b": 1000, "c": 2000}.items():
+        project.write_file(f"models/{name}.txt")
+        os.utime(f"models/{name}.txt", (seconds, seconds))
+    analysis = project.load_cell(f"""
+        import glob, os, pathlib
+        def process(events):
+            entries = sorted(os.scandir("models"), key=lambda entry: entry.stat().st_mtime)
+            paths = sorted(glob.glob("models/*"), key={key})
+            return [*paths, *map(os.fspath, entries), os.path.getctime("models/a.txt")]
+    """)
+    assert project.compute_outputs(analysis, files=["models"]) == analysis(None) * 3
+
+
+@pytest.mark.parametrize("method", ["jumped", "advance"])
+def test_jump_by_a_count_of_calls_is_refused(project, method):
+    source = f"""
+        import numpy
+        call_count = 0
+        def process(events):
+            global call_count
+            call_count += 1
+            return [numpy.random.Generator(numpy.random.PCG64(1).{method}(DISTANCE)).random()]
+    """
+    with pytest.raises(QueryFailedError, match="count of its calls"):
+        project.compute_outputs(project.load_cell(source.replace("DISTANCE", "call_count")))
+    assert len(set(project.compute_outputs(project.load_cell(source.replace("DISTANCE", "int(events.x[0])"))))) == 3
