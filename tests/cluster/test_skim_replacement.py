@@ -191,3 +191,24 @@ def test_edited_writer_that_raises_on_its_only_and_empty_input_fails(skims, monk
     monkeypatch.setitem(globals(), "write_skim", write_nonempty_skim)
     with pytest.raises(QueryFailedError, match="second' would keep its earlier rows"):
         skims.write_skim("second", "first")
+
+
+def write_unless_empty(template, limit, events):
+    ids = events.id[events.id < limit]
+    return {"rows": livehist.Snapshot({"id": ids}, template.format(events.metadata["dataset"]))} if len(ids) else {}
+
+
+def test_sample_that_returns_no_snapshot_stays_a_source_of_a_common_skim(run_samples):
+    run, count_rows = run_samples
+    for limit in (EVENT_COUNT, 50, 20):
+        run(functools.partial(write_unless_empty, "skim", limit))
+        assert count_rows("skim") == limit
+
+
+def test_sample_that_returns_no_snapshot_does_not_keep_its_own_skim_silently(run_samples):
+    run, count_rows = run_samples
+    run(functools.partial(write_unless_empty, "skim_{}", EVENT_COUNT))
+    run(functools.partial(write_unless_empty, "other_{}", 50))
+    with pytest.raises(QueryFailedError, match="skim_1' would keep its earlier rows while others"):
+        run(functools.partial(write_unless_empty, "skim_{}", 50))
+    assert [count_rows("skim_0"), count_rows("skim_1")] == [100, 100]

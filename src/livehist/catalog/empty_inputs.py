@@ -18,6 +18,12 @@ def list_empty_inputs(plan: ChunkPlan, parts_by_target: PartsByTarget) -> list[s
     return [name for name, chunks in plan.chunks_by_dataset.items() if not chunks]
 
 
+def list_skipped_inputs(plan: ChunkPlan, parts_by_target: PartsByTarget) -> set[str]:
+    """Return the inputs with chunks of which none has written derived data, as after a return for lack of rows."""
+    sources = {target.source for target in parts_by_target}
+    return {name for name, chunks in plan.chunks_by_dataset.items() if chunks and name not in sources}
+
+
 def build_empty_chunks(plan: ChunkPlan, file_by_input: dict[str, FileRecord]) -> list[Chunk]:
     """Their indexes and ranks follow those of `plan`."""
     items = enumerate(file_by_input.items(), start=len(plan.all_chunks))
@@ -36,4 +42,12 @@ def describe_stale_dataset(name: str, input_name: str) -> str:
     return (
         f"the data set {name!r} would keep its earlier rows: {input_name!r} now has no event to process, and the "
         "analysis wrote nothing when it was called without events; make it accept that call, or delete that data set"
+    )
+
+
+def describe_skipped_dataset(name: str, input_name: str) -> str:
+    return (
+        f"the data set {name!r} would keep its earlier rows while others of the same run are replaced: the analysis "
+        f"wrote nothing for {input_name!r}; return its Snapshot even if that has no rows, omit that input, or delete "
+        "that data set"
     )

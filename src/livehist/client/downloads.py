@@ -1,7 +1,5 @@
 """Copies derived files from the sites to the client's machine, through the leader."""
 
-import contextlib
-import fcntl
 import os
 import time
 from collections.abc import Sequence
@@ -19,6 +17,7 @@ from livehist.model.derived import DOWNLOAD_RECORD_NAME, assign_paths, compute_l
 from livehist.model.derived_messages import DownloadBlock, StoreResult
 from livehist.model.files import FileRecord
 from livehist.system.directories import remove_empty_directories
+from livehist.system.file_locks import lock_file
 
 CONCURRENT_FILE_COUNT = 4
 BLOCK_WAIT_SECONDS = 40.0  # Longer than the leader waits for a node.
@@ -108,10 +107,7 @@ def download_files(
     Refuse a directory with other or modified files, which a glob would also match. Concurrent calls take turns.
     """
     (directory := Path(output_directory).expanduser()).mkdir(parents=True, exist_ok=True)
-    with (directory / DOWNLOAD_RECORD_NAME).open("ab") as lock_file, contextlib.ExitStack() as resources:
-        with contextlib.suppress(OSError):  # Lustre has no locks unless it is mounted with them.
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            resources.callback(fcntl.flock, lock_file, fcntl.LOCK_UN)  # A forked child may have the descriptor.
+    with lock_file(directory / DOWNLOAD_RECORD_NAME):
         return _update_directory(connection, dataset, files, directory, is_published)
 
 

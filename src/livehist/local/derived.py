@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -21,7 +21,7 @@ from livehist.catalog.derived import (
     group_targets,
     list_group_files,
 )
-from livehist.catalog.empty_inputs import describe_stale_dataset
+from livehist.catalog.empty_inputs import describe_skipped_dataset, describe_stale_dataset
 from livehist.catalog.replacement import (
     SkimSource,
     SourceFile,
@@ -38,8 +38,10 @@ from livehist.model.derived import LOCAL_MANIFEST_NAME, PartsByTarget, Target, a
 from livehist.model.files import FileRecord, Manifest, StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.system.directories import remove_empty_directories
+from livehist.system.file_locks import lock_file
 
 DEFAULT_DERIVED_DIRECTORY = "livehist-derived"
+LOCK_FILE_NAME = ".livehist-lock"
 MANIFEST_FORMAT_VERSION = 2  # Version 1 has no `query_id` or `skims`, and lists their files among its `sources`.
 
 
@@ -82,12 +84,41 @@ def check_stale_datasets(
         manifest = _read_manifest(path.parent)
         if path.parent in directories or not any(file.entry_count for file in manifest.files):
             continue
-        old_names = {file.name for file in manifest.sources} | {skim.name for skim in manifest.skims}
+        old_names = _list_source_names(Sources(manifest.sources, manifest.skims))
         for input_name, files in silent_inputs.items():
             names = {locate_file(file.name, input_root) for file in files}
             names.update(directory.name for directory in _group_by_skim(files, input_root) if directory)
             if old_names and old_names <= names:
                 raise QueryFailedError(describe_stale_dataset(str(path.parent), input_name))
+
+
+def _list_source_names(sources: Sources) -> set[str]:
+    return {file.name for file in sources.files} | {skim.name for skim in sources.skims}
+
+
+def _check_skipped_inputs(directories: list[Path], skipped_inputs: Mapping[str, Sources]) -> None:
+    """Raise if an earlier writer of `directories` has made another data set from one of `skipped_inputs` alone."""
+    earlier_ids = {_read_manifest(item).query_id for item in directories if (item / LOCAL_MANIFEST_NAME).exists()} - {
+        ""
+    }
+    for path in (
+        sorted(directories[0].parent.glob(f"*/{LOCAL_MANIFEST_NAME}")) if earlier_ids and skipped_inputs else ()
+    ):
+        manifest = _read_manifest(path.parent)
+        is_kept = manifest.query_id in earlier_ids and path.parent not in directories
+        if is_kept and any(file.entry_count for file in manifest.files):
+            for name, sources in skipped_inputs.items():
+                if _list_source_names(Sources(manifest.sources, manifest.skims)) <= _list_source_names(sources):
+                    raise QueryFailedError(describe_skipped_dataset(str(path.parent), name))
+
+
+def _list_earlier_sources(directory: Path, candidates: Iterable[Sources]) -> list[Sources]:
+    """Return those of `candidates` from which the data set in `directory`, if any, was made."""
+    if not (directory / LOCAL_MANIFEST_NAME).exists():
+        return []
+    manifest = _read_manifest(directory)
+    old_names = _list_source_names(Sources(manifest.sources, manifest.skims))
+    return [sources for sources in candidates if old_names & _list_source_names(sources)]
 
 
 def trace_sources(files: list[FileRecord], input_root: str | None, options: QueryOptions) -> Sources:
@@ -130,18 +161,25 @@ def export_datasets(
         return list_group_files(group, None)
 
     products, sources_by_name = group_products(parts_by_target, job.user), {}
-    for name, (targets, _) in products.items():
-        sources = sources_by_name[name] = Sources([], [])
-        for target in targets:
-            sources.files.extend(sources_by_input[target.source].files)
-            sources.skims.extend(sources_by_input[target.source].skims)
-        _check_directory(_locate_dataset(derived_directory, name), targets, sources)
-    files_by_name = {
-        name: [file for group in group_small_parts(product) for file in list_files(group)]
-        for name, product in products.items()
-    }
-    for name, files in files_by_name.items():
-        _export_dataset(job.query_id, files, sources_by_name[name], root, _locate_dataset(derived_directory, name))
+    directories = {name: _locate_dataset(derived_directory, name) for name in products}
+    writers = {target.source for target in parts_by_target}
+    skipped_inputs = {name: sources for name, sources in sources_by_input.items() if name not in writers}
+    derived_directory.mkdir(parents=True, exist_ok=True)
+    with lock_file(derived_directory / LOCK_FILE_NAME):
+        _check_skipped_inputs(list(directories.values()), skipped_inputs)
+        for name, (targets, _) in products.items():
+            items = [sources_by_input[target.source] for target in targets]
+            items += _list_earlier_sources(directories[name], skipped_inputs.values()) if skipped_inputs else ()
+            sources_by_name[name] = Sources(
+                [file for item in items for file in item.files], [skim for item in items for skim in item.skims]
+            )
+            _check_directory(directories[name], targets, sources_by_name[name])
+        files_by_name = {
+            name: [file for group in group_small_parts(product) for file in list_files(group)]
+            for name, product in products.items()
+        }
+        for name, files in files_by_name.items():
+            _export_dataset(job.query_id, files, sources_by_name[name], root, directories[name])
 
 
 def _check_directory(directory: Path, targets: list[Target], sources: Sources) -> None:
@@ -173,10 +211,22 @@ def _export_dataset(
         )
         for file, staged_path in zip(files, staged_paths[1:], strict=True):
             shutil.move(Path(root.location, file.name), staged_path)
-        for file in _read_manifest(directory).files if (directory / LOCAL_MANIFEST_NAME).exists() else ():
-            (directory / file.name).unlink(missing_ok=True)
-            remove_empty_directories((directory / file.name).parent, directory)
-        for name, staged_path in zip(names, staged_paths, strict=True):
+        staged_paths_by_name = dict(zip(names, staged_paths, strict=True))
+        try:
+            _replace_files(directory, staged_paths_by_name)
+        except KeyboardInterrupt:  # It would leave neither version.
+            _replace_files(directory, staged_paths_by_name)
+            raise
+
+
+def _replace_files(directory: Path, staged_paths_by_name: Mapping[str, Path]) -> None:
+    """A second call completes an interrupted one. The manifest moves first, once the old files are gone."""
+    has_old_files = staged_paths_by_name[LOCAL_MANIFEST_NAME].exists() and (directory / LOCAL_MANIFEST_NAME).exists()
+    for file in _read_manifest(directory).files if has_old_files else ():
+        (directory / file.name).unlink(missing_ok=True)
+        remove_empty_directories((directory / file.name).parent, directory)
+    for name, staged_path in staged_paths_by_name.items():
+        if staged_path.exists():
             (directory / name).parent.mkdir(parents=True, exist_ok=True)
             staged_path.replace(directory / name)
 
