@@ -22,3 +22,6 @@ Earlier entries and the user documents admitted these. A model went through them
 | | Delphes was not tried | On coffea's sample, 1,209 of 1,217 columns of `DelphesSchema` equal coffea's (first 40 events). The others are `fBits`, which [uproot misreads](reading-as-root-does.md), and `rho`, whose `cosh` rounds differently without AVX-512. Eight TreeMaker, NanoAOD, PFNano and scouting samples, as TTree, RNTuple or Parquet, had no difference. |
 | | autofs was not tried | The test machine's kernel lacks it. |
 | | A server's stored checksum is not compared | [Tried](bug-corruption_before_first_read.md): it cannot tell corruption from a rewrite. |
+| | A skim with a field such as `nPV`, or a scalar `Jet_ht`, fails `NanoAODSchema` | coffea's rule, and loud: it takes those names for a counter and a member of a collection, in any file. `BaseSchema` and plain functions read the skim. |
+| | `entries=` with `EventRange`s does not notice a changed file | No fix: a range has only a name and entry numbers. An `EntryList` records the content. |
+| | The array of a `value_accumulator` had no copy that `hadd` can add | Fixed: `test_array_in_an_accumulator_has_a_mergeable_copy`. |

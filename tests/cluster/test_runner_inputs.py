@@ -197,3 +197,13 @@ def test_later_client_sees_the_skipped_files(client):
         attached = runner.get_query(query_id)
     assert len(attached.skipped_files) == 1
     assert "files were skipped" in attached.result().info.format_status()
+
+
+def test_skipbadfiles_does_not_return_the_rows_of_an_unpublished_skim(storage, client):
+    paths = [write_events(storage / f"fnal/unpublished/{index}.root", range(index, 100)) for index in range(2)]
+    with uproot.open(paths[1]) as file:
+        key = file["Events"]["x"].basket_key(0)
+    invert_byte(paths[1], key.fSeekKey + key.fKeylen)  # The signature of the compressed block.
+    runner = livehist.coffea.Runner(client, BaseSchema, skipbadfiles=True, unavailable_timeout=0)
+    with pytest.raises(livehist.IncompleteResultError, match="only a complete query publishes"):
+        runner(build_fileset(*paths), lambda events: livehist.Snapshot(events, "unpublished"))

@@ -231,6 +231,12 @@ class Runner:
                 raise
             if self.use_result_type:
                 return error.view, error
+            if error.view.info.derived_byte_count:  # The output would count rows that no data set has.
+                error.add_note(
+                    "skipbadfiles does not apply, since only a complete query publishes its skims and friends; "
+                    "resume it, or run it without these files"
+                )
+                raise
             warnings.warn(f"skipbadfiles: {error}", stacklevel=2)
             return error.view, None
         except QueryFailedError as error:
