@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 import livehist
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
-from livehist.catalog.selections import select_entries
+from livehist.catalog.selections import parse_entries, select_entries
 from livehist.errors import InvalidRequestError
 from livehist.model.entries import FileSelection, encode_entries
 from livehist.model.files import Origin
@@ -47,6 +47,14 @@ def test_file_that_has_moved_between_the_datasets_of_an_entry_list_is_refused(mo
     assert [file.name for file in select_entries({"dy": [A, B]}, [*selections, select_file("dy", B, [])])["dy"]] == [
         "a"
     ]
+
+
+def test_refusal_for_datasets_that_share_files_names_a_filter_that_works():
+    ranges = [livehist.EventRange("low", "a", 0, 5), livehist.EventRange("high", "b", 6, 10)]
+    with pytest.raises(InvalidRequestError, match=r"item\.dataset == 'low'"):
+        select_entries({"low": [A, B]}, parse_entries(ranges))
+    selections = parse_entries([item for item in ranges if item.dataset == "low"])
+    assert [file.name for file in select_entries({"low": [A, B]}, selections)["low"]] == ["a"]
 
 
 @pytest.mark.parametrize("dataset", ["skim", "user_a/skim"])

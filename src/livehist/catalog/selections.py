@@ -72,7 +72,8 @@ def _refuse_moved_files(dataset: str, unmatched_files: list[FileRecord], omitted
         if is_moved and _join_entries(item.file, [item]):
             raise InvalidRequestError(
                 f"entries names {item.file} of data set {item.dataset!r}, but the query has that file in {dataset!r}, "
-                "for which entries has another selection; give the combined data set a new name"
+                f"where entries does not name it. If {dataset!r} has gained the file, give that data set a new name; "
+                f"if both always had it, pass [item for item in entries if item.dataset == {dataset!r}]"
             )
 
 
