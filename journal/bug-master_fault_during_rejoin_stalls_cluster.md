@@ -4,8 +4,8 @@
 - **Symptom:** If the leader is killed while a master with an empty disk is an etcd learner, no view is served until it
   returns, although two masters run.
 - **Cause:** The two voters are both needed for a quorum, and so for the learner's promotion.
-- **Status:** Open. Before the old member's removal commits, no safe fix exists. After it, the stall follows from this
-  project's rule that an empty disk catches up before it votes, and not from an impossibility.
+- **Status:** Open. Before the old member's removal commits, no safe fix exists. After it, the stall
+  [follows from the rule](#the-window-after-the-removal) that an empty disk catches up before it votes.
 
 | Option | Why it was rejected |
 | --- | --- |
@@ -42,4 +42,25 @@ A second model agreed with leaving this open, and made three objections:
 - C could probably arbitrate if its decision were bound to its new disk's ID. Nobody has tested that.
 - With a large database, the time from the removal to the promotion is longer than measured here.
 
-- **Test:** `test_voter_and_learner_answer_without_the_other_voter`, expected to fail.
+## The window after the removal
+
+Let the members exchange state only through etcd's Raft, and let C not vote before it has caught up. Suppose that A fails after
+the removal and before C has caught up.
+
+1. B must not continue by its own decision in every such case, unless A never may. A cut link looks to each like the other's
+   failure, and both would commit. So one of the two failures stalls the cluster unless a third party decides, and that is a vote of C.
+2. C must therefore catch up first. Raft sends entries and snapshots only from a leader.
+3. A has failed, and B becomes or stays the leader only with the vote or the acknowledgements of C.
+
+So the vote and the catching up each wait for the other, whether C was added as a learner or as a voter. Binding C's decision to
+its disk's ID would make that vote safe, but it would still be the vote of an empty disk.
+
+Only a transfer outside Raft breaks the cycle: add C as a voter, and start its etcd only on a copy of B's log and database with
+a rewritten member ID. That would be the path of every rejoin, since a running voter cannot be kept from voting. A consistent copy
+needs B to stop, so every rejoin would lose the quorum for about 2 s, to protect the 1.6 to 2.2 s from the removal to the promotion
+against a rare fault. It was not built. The window before the removal, which has no fix, would remain.
+
+What could be shortened is [the recovery once the second master is back](bug-views_lag_after_quorum_returns.md).
+
+- **Test:** `test_voter_and_learner_answer_without_the_other_voter`, a strict expected failure. It refuses the promotion until A's
+  etcd has exited. It had allowed it while A was still being killed, and so could pass by chance.

@@ -5,11 +5,12 @@ the cancellation, so a caller that retries after the exception would never end.
 """
 
 import asyncio
+import contextlib
 import functools
 import os
 import sys
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
@@ -20,6 +21,7 @@ T = TypeVar("T")
 MAX_INLINE_BYTES = 64 * 1024
 MIN_BULK_BYTES = 4 << 20  # Smaller work has threads of its own, so that it never waits for larger work.
 NICE_INCREMENT = 10  # Of executors, reader processes and bulk threads, relative to their daemon's event loop.
+_TIMEOUT_STEP_SECONDS = 0.1
 
 
 def create_bulk_threads(max_count: int, name: str) -> ThreadPoolExecutor:
@@ -36,6 +38,33 @@ _GIL_BOUND_EXECUTOR = ThreadPoolExecutor(2, "gil-bound")  # With one, a long cal
 
 def get_time() -> float:
     return asyncio.get_running_loop().time()
+
+
+@contextlib.asynccontextmanager
+async def limit_running_time(timeout: float) -> AsyncIterator[Callable[[], None]]:
+    """Like `asyncio.timeout`, but an iteration of the event loop counts as one step at most. Yields its restart.
+
+    The caller's own pause or overload thus does not count against the process for which it waits.
+    """
+
+    def restart_timeout() -> None:
+        nonlocal remaining_seconds
+        remaining_seconds = timeout
+
+    def count_step() -> None:
+        nonlocal remaining_seconds, timer
+        if (remaining_seconds := remaining_seconds - _TIMEOUT_STEP_SECONDS) > 0:
+            timer = loop.call_later(min(remaining_seconds, _TIMEOUT_STEP_SECONDS), count_step)
+        else:
+            deadline.reschedule(loop.time())
+
+    loop, remaining_seconds = asyncio.get_running_loop(), timeout
+    async with asyncio.timeout(None) as deadline:
+        timer = loop.call_later(_TIMEOUT_STEP_SECONDS, count_step)
+        try:
+            yield restart_timeout
+        finally:
+            timer.cancel()
 
 
 async def run_in_thread_if_large(byte_count: int, function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:

@@ -1,12 +1,15 @@
 """No timer delays a new term once etcd has regained its quorum."""
 
 import asyncio
+import contextlib
+import time
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from livehist.errors import UnavailableError
+from livehist.errors import NotLeaderError, UnavailableError
+from livehist.master.peers import Peers
 from livehist.storage.etcd.admission import Phase, may_have_quorum
 from livehist.storage.etcd.store import EtcdStore
 from livehist.storage.metadata.election import LEASE_SECONDS, Election
@@ -80,3 +83,36 @@ async def test_leader_reads_its_loaded_records_without_the_store():
     await fenced.load_records()
     store.is_available = False
     assert await fenced.get_prefix("key") == {"key": b"1"}
+
+
+@run_with_virtual_clock
+async def test_leader_resigns_with_a_growing_timeout_while_no_other_master_answers():
+    async def measure_term():
+        start_time = get_time()
+        with pytest.raises(NotLeaderError, match="no other master has answered"):
+            await peers.check_majority(replicas)
+        return get_time() - start_time
+
+    peers = Peers(SimpleNamespace(address="a"), None)
+    replicas = [SimpleNamespace(address=name, is_reachable=name == "a", is_listed=name == "a") for name in "abc"]
+    assert [await measure_term() for _ in range(2)] == pytest.approx([10, 20], abs=1)
+    replicas[1].is_reachable = replicas[1].is_listed = True
+    asyncio.get_running_loop().call_later(500, vars(replicas[1]).update, {"is_reachable": False, "is_listed": False})
+    assert await measure_term() == pytest.approx(510, abs=1)
+
+
+def test_delays_of_the_event_loop_do_not_count_against_etcd():
+    async def send_response(reader, writer):
+        await reader.readuntil(b"}")
+        time.sleep(1.2)  # The caller shares this event loop, and its timeout is 1 s.
+        await asyncio.sleep(0.01)
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+        writer.close()
+
+    async def read_key():
+        async with await asyncio.start_server(send_response, "127.0.0.1") as server:
+            store = EtcdStore([f"127.0.0.1:{server.sockets[0].getsockname()[1]}"], None)
+            async with contextlib.aclosing(SimpleNamespace(aclose=store.close)):
+                return await store.get("key")
+
+    assert asyncio.run(read_key()) is None

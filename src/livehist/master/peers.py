@@ -9,6 +9,7 @@ from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.machine import MasterMachine
 from livehist.master.settings import LeaderSettings
 from livehist.model.node_messages import GetPeerState, PeerState
+from livehist.storage.blobs.replica import Replica
 from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network
 
@@ -17,6 +18,7 @@ POLL_TIMEOUT_SECONDS = 1.0
 MAX_REPORT_AGE_SECONDS = 1.5
 ISOLATION_TIMEOUT_SECONDS = 5.0
 MAX_RESIGNATION_COUNT = 4  # In favor of a master that is never elected.
+MIN_PEER_TIMEOUT_SECONDS, MAX_PEER_TIMEOUT_SECONDS = 10.0, 160.0
 
 
 class Peers:
@@ -29,6 +31,7 @@ class Peers:
         self._resigned_terms: list[int] = []  # Those since `_connected_term` that ended for lack of a site.
         self._connected_term = 0  # The last term of any master in which no site reached only other masters.
         self._has_matching_peer = False  # Whether another master has reported this one's profile.
+        self._peer_timeout = MIN_PEER_TIMEOUT_SECONDS
 
     def record_report(self, site: str) -> None:
         self._report_times[site] = get_time()
@@ -82,6 +85,21 @@ class Peers:
             if isolated := [site for site, deadline in deadlines.items() if get_time() >= deadline]:
                 self._resigned_terms.append(term)
                 raise NotLeaderError(f"for {ISOLATION_TIMEOUT_SECONDS:g} s, {isolated} have reached only other masters")
+
+    async def check_majority(self, replicas: list[Replica]) -> None:
+        """Raise `NotLeaderError` once no other master's blob store has answered for a timeout.
+
+        Nothing can be saved then. The others may be down and not cut off, so the timeout doubles until one answers.
+        """
+        peers, failed_seconds = [replica for replica in replicas if replica.address != self._settings.address], 0.0
+        while failed_seconds < self._peer_timeout:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            is_isolated = peers and not any(peer.is_reachable for peer in peers)
+            failed_seconds = failed_seconds + POLL_INTERVAL_SECONDS if is_isolated else 0.0
+            if any(peer.is_listed for peer in peers):
+                self._peer_timeout = MIN_PEER_TIMEOUT_SECONDS
+        self._peer_timeout = min(2 * self._peer_timeout, MAX_PEER_TIMEOUT_SECONDS)
+        raise NotLeaderError(f"for {failed_seconds:g} s, no other master has answered")
 
     async def poll_connected_term(self) -> None:
         """A leader's `connected_term` is lost with its process, so a master that has resigned asks for it early."""

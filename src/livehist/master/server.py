@@ -170,7 +170,9 @@ class MasterServer:
 
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
-        self._leader = Leader(self._settings, store, self._open_blobs(store.term), self._plans, self._network)
+        blobs = self._open_blobs(store.term)
+        self._leader = Leader(self._settings, store, blobs, self._plans, self._network)
+        self._leader.tasks.spawn(self._peers.check_majority(blobs.replicas))
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))
         self._leader.tasks.spawn(self._start_leader(self._leader, store))

@@ -6,6 +6,7 @@ import ssl
 from collections.abc import Callable
 
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
+from livehist.tasks import limit_running_time
 from livehist.transport.addresses import is_loopback, split_address
 from livehist.transport.certificate_expiry import warn_if_expiring
 from livehist.transport.connection import Connection, create_transfer_threads
@@ -106,8 +107,8 @@ class ConnectionPool:
 
 
 async def _connect_stream(host: str, port: int, timeout: float) -> Stream:
-    async with asyncio.timeout(min(timeout, DEAD_PEER_TIMEOUT_SECONDS)):
+    async with limit_running_time(min(timeout, DEAD_PEER_TIMEOUT_SECONDS)):
         while True:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_CONNECT_ATTEMPT_SECONDS):
+                async with limit_running_time(_CONNECT_ATTEMPT_SECONDS):
                     return (await asyncio.get_running_loop().create_connection(Stream, host, port))[1]

@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 
 from livehist.errors import UnavailableError
-from livehist.tasks import cancel_tasks, get_time
+from livehist.tasks import cancel_tasks, get_time, limit_running_time
 
 _MIN_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_SECONDS = 4.0
@@ -82,11 +82,11 @@ class EtcdGateway:
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._ssl_context or True))
         request = self._session.post(f"{self._url}/v3/{method}", data=io.BytesIO(body), allow_redirects=False)
-        async with asyncio.timeout(timeout) as deadline, request as response:
+        async with limit_running_time(timeout) as restart_timeout, request as response:
             parts = []
             async for part in response.content.iter_any():
                 parts.append(part)
-                deadline.reschedule(get_time() + timeout)
+                restart_timeout()
             return response.status, b"".join(parts)
 
 
