@@ -10,6 +10,7 @@ from livehist.model.queries import Usage
 from livehist.scheduling.constants import STALL_TIMEOUT_SECONDS
 from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
+from tests.unit.derived_fakes import FakeStores
 from tests.unit.test_publication import create_publication
 from tests.unit.test_scheduling_deadlines import build_planned_job
 
@@ -48,3 +49,17 @@ def test_failed_promotion_is_tried_at_every_worker_before_it_is_abandoned(attemp
             publication.finish_attempt(task, root, "the disk is full", now)
     assert tried_roots == slots_by_root.keys()
     assert now < publication.job.options.chunk_timeout
+
+
+def test_drain_tries_every_node_before_it_reports_full_disks():
+    full_roots = {f"a{index}" for index in range(2, 12)}
+    stores = FakeStores(" ".join(["a0", "a1", *sorted(full_roots), "a12"]))
+    for _ in range(4):
+        stores.add_published_file("a0 a1")
+    stores.full_roots |= full_roots
+    stores.advance(5)
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    for _ in range(60):
+        stores.advance(1)
+        assert stores.machine.find_drain_error("a0") is None
+    assert not stores.machine.is_needed("a0")

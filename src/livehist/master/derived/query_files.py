@@ -63,10 +63,12 @@ class QueryFiles:
     def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
         """`error` is empty afterwards unless the audit must be repeated."""
         self.audit, self.new_files, self.is_audited = None, None, not audit.inventory.error
+        refusing_roots = {copy.target_root for copy in outcome.failed_copies if copy not in outcome.unreadable_copies}
+        has_progressed = outcome.has_progressed or not refusing_roots <= self.states.failed_targets  # Others remain.
         self._record_outcome(audit, outcome, placement)
         self._record_replicas(audit, placement)
         self.error = next(iter(outcome.errors + self._list_obstacles(audit, placement)), "")
-        self.failed_audit_count = self.failed_audit_count + 1 if self.error and not outcome.has_progressed else 0
+        self.failed_audit_count = self.failed_audit_count + 1 if self.error and not has_progressed else 0
 
     def _record_outcome(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
         """A failed read makes its source suspect. Only a repeated one is charged to the target."""
