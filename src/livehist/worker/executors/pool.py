@@ -29,6 +29,7 @@ from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.system import hung_paths
 from livehist.system.memory import list_pids_by_group
+from livehist.tasks import limit_running_time
 from livehist.transport.interface import Network
 from livehist.worker.derived.run_files import DerivedStorage, RunFiles
 from livehist.worker.executors.bisection import run_with_bisection
@@ -51,6 +52,7 @@ logger = logging.getLogger(__name__)
 
 MAX_IDLE_SECONDS = 600.0
 MAX_UNTRIMMED_BYTES_PER_SLOT = 256 << 20  # Of idle executors. Each run of a trimmed one faults in its heap again.
+MIN_START_TIMEOUT_SECONDS = 20.0  # Otherwise the job's `chunk_timeout`.
 SCAN_INTERVAL_SECONDS = 0.5
 MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
 MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times the limit of one, or once per slot.
@@ -262,7 +264,7 @@ class ExecutorPool:
             with self._budget.hold_reservation(run.reservation):
                 started_at = time.monotonic()
                 try:
-                    executor = await self._idle.acquire_executor(run.job)
+                    executor = await self._acquire_executor(run.job)
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
@@ -282,6 +284,14 @@ class ExecutorPool:
                     self._reads.schedule_transcoding(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
+
+    async def _acquire_executor(self, job: Job) -> ExecutorProcess:
+        """The start continues after a timeout, for a later run. An installation has its own limit."""
+        timeout = math.inf if job.code.requirements else max(job.options.chunk_timeout, MIN_START_TIMEOUT_SECONDS)
+        with suppress(TimeoutError):
+            async with limit_running_time(timeout):
+                return await self._idle.acquire_executor(job)
+        raise UnavailableError(f"none has started within {timeout:g} s")
 
     async def _serve_request(
         self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest

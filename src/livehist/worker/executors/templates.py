@@ -8,8 +8,8 @@ import socket
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,6 +24,7 @@ from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import build_interpreter_arguments
 from livehist.system.memory import measure_process_memory
+from livehist.tasks import limit_running_time
 from livehist.worker.executors.output_capture import OutputCapture
 
 logger = logging.getLogger(__name__)
@@ -31,7 +32,8 @@ logger = logging.getLogger(__name__)
 # Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
 ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 MAX_LIBRARY_TEMPLATE_COUNT = 4  # Unless more are in use.
-ENVIRONMENT_START_TIMEOUT_SECONDS = 600.0  # With another version of numba, the template compiles livehist's kernels.
+CALL_TIMEOUT_SECONDS = 60.0
+START_TIMEOUT_SECONDS = 600.0  # With another version of numba, the template compiles livehist's kernels.
 
 
 class UserEnvironment(NamedTuple):
@@ -63,8 +65,21 @@ class TemplateProcess:
             if not self.is_alive:
                 raise ConnectionResetError("the template process has exited")
             socket.send_fds(self.channel.socket, [b"\0"], descriptors)
-            await self.channel.send(request)
-            return (await self.channel.receive(protocol.ChildState))[0]
+            async with self.kill_on_timeout(CALL_TIMEOUT_SECONDS):
+                await self.channel.send(request)
+                return (await self.channel.receive(protocol.ChildState))[0]
+
+    @asynccontextmanager
+    async def kill_on_timeout(self, timeout: float) -> AsyncIterator[None]:
+        """The next use of a killed template starts another."""
+        try:
+            async with limit_running_time(timeout):
+                yield
+        except TimeoutError:
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGKILL)
+            self.channel.close()
+            raise ConnectionResetError(f"the template process has not answered within {timeout:g} s") from None
 
     async def fork_process(self, request: object, descriptors: Sequence[int]) -> int:
         """Return the ID of the new process. It is verified, since an environment's template is untrusted."""
@@ -179,8 +194,7 @@ class Templates:
         variables = dict.fromkeys(SCRATCH_VARIABLES, cache_directory) | {"PYTHONPATH": ""}
         output = OutputCapture()
         try:
-            async with asyncio.timeout(ENVIRONMENT_START_TIMEOUT_SECONDS):
-                return await self._start_template(interpreter, settings, variables, output.write_descriptor)
+            return await self._start_template(interpreter, settings, variables, output.write_descriptor)
         except (OSError, ProtocolError) as error:
             text = output.take_text()
             await self.close()
@@ -211,8 +225,9 @@ class Templates:
                 process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
             )
         self._base, template.pid = (process, template), process.pid
-        await template.channel.send(settings)
-        self.isolation = (await template.channel.receive(protocol.TemplateReady))[0].isolation
+        async with template.kill_on_timeout(START_TIMEOUT_SECONDS):
+            await template.channel.send(settings)
+            self.isolation = (await template.channel.receive(protocol.TemplateReady))[0].isolation
         template.byte_count = sum(measure_process_memory(process.pid) or ())
         return template
 
@@ -222,7 +237,8 @@ class Templates:
         try:
             with template.channel.peer_socket as peer:
                 template.pid = await base.fork_process(protocol.ForkTemplate(libraries), [peer.fileno()])
-            await template.channel.receive(protocol.TemplateReady)
+            async with template.kill_on_timeout(START_TIMEOUT_SECONDS):
+                await template.channel.receive(protocol.TemplateReady)
             template.byte_count = sum(measure_process_memory(template.pid) or ())
         except BaseException:
             template.channel.close()
