@@ -46,6 +46,8 @@ async def limit_running_time(timeout: float) -> AsyncIterator[Callable[[], None]
 
     The caller's own pause or overload thus does not count against the process for which it waits.
     """
+    loop, remaining_seconds = asyncio.get_running_loop(), timeout
+    timer: asyncio.TimerHandle
 
     def restart_timeout() -> None:
         nonlocal remaining_seconds
@@ -58,7 +60,6 @@ async def limit_running_time(timeout: float) -> AsyncIterator[Callable[[], None]
         else:
             deadline.reschedule(loop.time())
 
-    loop, remaining_seconds = asyncio.get_running_loop(), timeout
     async with asyncio.timeout(None) as deadline:
         timer = loop.call_later(_TIMEOUT_STEP_SECONDS, count_step)
         try:

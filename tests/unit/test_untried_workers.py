@@ -51,12 +51,11 @@ def test_failed_promotion_is_tried_at_every_worker_before_it_is_abandoned(attemp
     assert now < publication.job.options.chunk_timeout
 
 
-def test_drain_tries_every_node_before_it_reports_full_disks():
-    full_roots = {f"a{index}" for index in range(2, 12)}
-    stores = FakeStores(" ".join(["a0", "a1", *sorted(full_roots), "a12"]))
-    for _ in range(4):
-        stores.add_published_file("a0 a1")
-    stores.full_roots |= full_roots
+@pytest.mark.parametrize("free_index", [2, 5, 8])
+def test_drain_tries_every_node_before_it_reports_full_disks(free_index):
+    stores = FakeStores(" ".join(f"a{index}" for index in range(10)))
+    stores.add_published_file("a0 a1")
+    stores.full_roots |= {f"a{index}" for index in range(2, 10) if index != free_index}
     stores.advance(5)
     stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
     for _ in range(60):
