@@ -1,6 +1,8 @@
 """Changes to a module that are outside the plain values of its globals and classes."""
 
+import contextlib
 import os
+import sqlite3
 import sys
 
 import pytest
@@ -112,3 +114,19 @@ def test_import_that_does_not_survive_a_fork_is_repeated_in_a_new_interpreter(pr
     source = f"import sys, threading\nif getattr(sys, 'client_pid', os.getpid()) != os.getpid(): {statement}\n"
     analysis = load_changed_module(project, source + "CUTS, SCALE = [1], 1", "CUTS[0] * SCALE", "CUTS[0] = SCALE = 2")
     assert project.compute_outputs(analysis) == [4] * 3
+
+
+def test_connection_to_another_database_is_refused(project):
+    for scale in (1, 2):
+        with contextlib.closing(sqlite3.connect(f"{scale}.db")) as connection:
+            connection.execute(f"create table samples as select {scale}")
+    source, expression = (
+        "import sqlite3\nDATABASE = sqlite3.connect('1.db')",
+        "*DATABASE.execute('select * from samples')",
+    )
+    analysis = load_changed_module(project, source, expression, "")
+    assert project.compute_outputs(analysis, files=["1.db", "2.db"]) == [(1,)] * 3
+    exec("DATABASE.close(); DATABASE = sqlite3.connect('2.db')", analysis.__globals__)
+    with pytest.raises(LivehistError, match="DATABASE differs"):
+        project.compute_outputs(analysis, files=["1.db", "2.db"])
+    analysis.__globals__["DATABASE"].close()

@@ -41,3 +41,17 @@ def test_jitclass_that_a_cell_imports_is_that_of_its_module(project, scale):
     source = "from analysis import Vector, process as is_vector\n"
     source += "def process(events): return [is_vector(Vector(1.0)), Vector(1.0).scale().x]"
     assert project.compute_outputs(project.load_cell(source)) == [True, scale] * 3
+
+
+def test_overloads_that_a_cell_registers_are_shipped(project):
+    analysis = project.load_cell("""
+        import numba
+        from numba.extending import overload, register_jitable
+        @register_jitable
+        def square_value(value): return value * value
+        def get_offset(): raise NotImplementedError
+        overload(get_offset)(lambda: lambda: 1)
+        compute_sum = numba.njit(lambda value: square_value(value) + get_offset())
+        def process(events): return compute_sum(3)
+    """)
+    assert project.compute_outputs(analysis) == 30

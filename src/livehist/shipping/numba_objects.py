@@ -53,6 +53,29 @@ def reduce_instance_type(instance_type: Any) -> tuple[Any, ...]:
     return _get_instance_type, (next(key for key, item in type_by_class.items() if item == instance_type),)
 
 
+def _set_overloaded_state(function: FunctionType, state: tuple[Any, Any, list[tuple[Any, dict[str, Any]]]]) -> None:
+    from numba.extending import overload
+
+    set_state, function_state, overloads = state
+    set_state(function, function_state)
+    for implementation, options in overloads:
+        overload(function, **options)(implementation)
+
+
+def add_overloads(function: FunctionType, reduction: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Return `reduction` of `function`, extended by what `overload` or `register_jitable` has registered for it."""
+    registry = getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None)
+    function_types = [item for value, item in getattr(registry, "globals", ()) if value is function]
+    templates = [template for item in function_types for template in getattr(item, "templates", ())]
+    overloads = [
+        (template._overload_func, {"jit_options": template._jit_options, "strict": template._strict})
+        for template in templates
+        if hasattr(template, "_overload_func")
+    ]
+    state = reduction[5], reduction[2], overloads
+    return (*reduction[:2], state, None, None, _set_overloaded_state) if overloads else reduction
+
+
 def _rebuild_typed_container(container_class: Any, keywords: dict[str, Any], items: list[Any]) -> Any:
     container = container_class(**keywords)
     for item in items:

@@ -331,7 +331,8 @@ class AnalysisPickler(cloudpickle.Pickler):
                 names = sorted(function.__globals__.keys() & self._evaluated_names)
                 reduction[2][1]["__globals__"] |= {name: function.__globals__[name] for name in names}
             if function.__globals__.get("__name__") == "__main__" and "globals" in list_code_names(function.__code__):
-                return add_placeholders(function, reduction)
+                reduction = add_placeholders(function, reduction)
+            reduction = numba_objects.add_overloads(function, reduction)
         return reduction
 
     def _reduce_class(self, value: type) -> Any:

@@ -7,6 +7,7 @@ import argparse
 import dis
 import enum
 import functools
+import os
 import re
 import sys
 import threading
@@ -46,6 +47,7 @@ _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
 _PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
 _BUILTIN_ATTRIBUTE = re.compile(r"_.*_|cache_clear|cache_parameters")
 _PICKLING_NAMES = frozenset({"__getstate__", "__reduce__", "__reduce_ex__"})
+_MAX_HASHED_FILE_BYTES = 16 << 20
 _DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pandas"})
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
 
@@ -151,6 +153,16 @@ def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -
     return settings
 
 
+def _list_databases(connection: Any) -> list[Any]:
+    (cursor := connection.cursor()).row_factory = None
+    return list(cursor.execute("PRAGMA database_list"))
+
+
+def _compute_file_digest(path: str) -> tuple[int, bytes]:
+    with open(path, "rb") as file:
+        return os.path.getsize(path), xxhash.xxh3_128_digest(file.read(_MAX_HASHED_FILE_BYTES))
+
+
 def _may_omit_attributes(value_type: type) -> bool:
     """Return whether the pickling of the user's class `value_type` is its own, or that of `defaultdict`."""
     bases = [base for base in value_type.__mro__[:-1] if not _PICKLING_NAMES.isdisjoint(vars(base))]
@@ -191,6 +203,8 @@ def _list_parts(value: Any) -> Sequence[Any]:
         return [value.__module__, value.__qualname__]
     if (parts := _list_definition_parts(value)) is not None:
         return [parts, list_members(value)]
+    if type(value) is getattr(sys.modules.get("sqlite3"), "Connection", None):
+        return [_compute_file_digest(row[2]) for row in _list_databases(value) if row[2]]
     if is_jitclass_instance(value):
         return [getattr(value, name) for name in value._numba_type_.struct]
     if isinstance(reduction := value.__reduce_ex__(4), str):
