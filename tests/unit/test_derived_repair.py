@@ -211,6 +211,20 @@ def test_drain_does_not_wait_for_a_site_that_takes_no_copy():
     assert sorted(stores.manifest_files[0].replicas) == stores.list_intact_roots(name)
 
 
+@pytest.mark.parametrize("free_root", ["b1", "b2"])
+def test_drain_does_not_release_the_last_copy_at_a_second_site(free_root):
+    stores = FakeStores("a0 a1 b0 b1 b2")
+    stores.full_roots, name = {"b1", "b2"}, stores.add_published_file("a0 a1 b0")
+    stores.machine.set_draining_roots(frozenset({"b0"}), stores.now)
+    stores.advance(20)
+    assert stores.machine.is_needed("b0") and "no space" in stores.machine.find_drain_error("b0")
+    stores.full_roots.remove(free_root)
+    stores.machine.restart_drain("b0", stores.now)
+    stores.advance(20)
+    assert not stores.machine.is_needed("b0")
+    assert stores.list_intact_roots(name) == ["a0", "a1", free_root]
+
+
 def test_reader_gets_a_new_job_only_once_none_of_its_replicas_is_left():
     stores = FakeStores("a0 a1 a2 a3 b0")
     stores.has_reader = True

@@ -1,10 +1,11 @@
-"""A worker's copies of a new derived file while links to other sites are cut."""
+"""A worker's copies of a new derived file while links to other sites are cut, or their disks are full."""
 
 import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 from livehist.errors import UnavailableError
+from livehist.master.derived.placement import Placement, StoreNode
 from livehist.model.derived_messages import StoreResult
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Response
@@ -33,3 +34,24 @@ async def test_silent_site_is_avoided_for_longer_and_longer_and_the_next_one_get
         assert (await replicator.replicate_file(FILE, "user")).replicas == ("derived@a0", "derived@a1", "derived@c0")
         await asyncio.sleep(7)
     assert attempt_times == [0, 40, 108]
+
+
+@run_with_virtual_clock
+async def test_only_remote_node_with_space_gets_the_copy():
+    async def call(address, message, timeout):
+        addresses.append(address)
+        return Response(StoreResult(error="no space" if address in full_roots else None), b"")
+
+    async def locate_remote_stores(writer_root, excluded_roots):
+        return {root: [root] for root in placement.list_remote_candidates(writer_root, excluded_roots)}
+
+    addresses, full_roots, placement = [], [f"b{index}" for index in range(5)], Placement()
+    nodes = {root: StoreNode("b", "", "", 1) for root in full_roots}
+    placement.set_nodes(nodes | {"b-submaster": StoreNode("b", "", "", 0), "derived@a0": StoreNode("a", "", "", 1)}, 0)
+    directory = SimpleNamespace(
+        get_parent_address=str, locate_roots=AsyncMock(return_value={}), locate_remote_stores=locate_remote_stores
+    )
+    replicator = Replicator("a0:1", SimpleNamespace(call=call), directory)
+    for _ in range(2):
+        assert (await replicator.replicate_file(FILE, "user")).replicas == ("derived@a0", "b-submaster")
+    assert sorted(addresses) == ["b-submaster", "b-submaster", *full_roots]

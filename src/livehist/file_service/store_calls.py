@@ -22,6 +22,10 @@ OPERATION_TIMEOUT = 30.0
 MIN_COPY_BYTES_PER_SECOND = 1e6
 
 
+class StoreRefusalError(UnavailableError):
+    """The server has answered, but could not perform the operation, as with a full disk."""
+
+
 def _compute_timeout(message: StoreRequest | RelayCall) -> float:
     match message:
         case RelayCall(_, request):
@@ -54,5 +58,5 @@ async def call_store(network: Network, address: str, message: StoreRequest | Rel
     except TimeoutError:
         raise UnavailableError(f"{address} has not finished {type(message).__name__} within {timeout:g} s") from None
     if result.error is not None:
-        raise (ReadError if result.is_read_error else UnavailableError)(result.error)
+        raise (ReadError if result.is_read_error else StoreRefusalError)(result.error)
     return result.content

@@ -180,8 +180,8 @@ class Leader:
             case DeliverPartial() as delivery:
                 receipt = self._receive_batch(delivery, request.payload)
                 return await answer_delivery(self.tasks, len(request.payload), receipt)
-            case LocateRoots(_, writer_root) if writer_root:
-                return Reply(RootServers(self._derived.locate_remote_stores(writer_root)))
+            case LocateRoots(excluded_roots, writer_root) if writer_root:
+                return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
             case LocateRoots(roots):
                 return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):

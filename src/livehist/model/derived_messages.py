@@ -11,7 +11,8 @@ from livehist.model.queries import Job
 class LocateRoots(Message):
     """From a child to its parent. Answered with `RootServers`: those of the site, or `roots` at any site.
 
-    With `writer_root`, they are the derived stores at other sites that should get copies from it, the best first.
+    With `writer_root`, they are the derived stores at other sites that should get copies from it, the best first,
+    and `roots` are excluded.
     """
 
     roots: tuple[str, ...] = ()

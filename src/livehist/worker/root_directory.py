@@ -25,9 +25,9 @@ class RootDirectory:
         """Return the addresses that serve `roots` at any site or, by default, those of all roots of this site."""
         return await self._request_servers(roots, writer_root="")
 
-    async def locate_remote_stores(self, writer_root: str) -> dict[str, list[str]]:
+    async def locate_remote_stores(self, writer_root: str, excluded_roots: tuple[str, ...]) -> dict[str, list[str]]:
         """Return the derived stores at other sites that should get copies from `writer_root`, the best first."""
-        return await self._request_servers((), writer_root)
+        return await self._request_servers(excluded_roots, writer_root)
 
     async def _request_servers(self, roots: tuple[str, ...], writer_root: str) -> dict[str, list[str]]:
         if (servers := self._responses.get((roots, writer_root))) is None:

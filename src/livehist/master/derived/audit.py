@@ -217,8 +217,13 @@ class Audit:
         count = len(targets) if len(confirmed) == len(targets) else max(len(targets), len(file.replicas))
         recorded_holders = [root for root in file.replicas if root in holders]
         roots = list(dict.fromkeys([*confirmed, *recorded_holders, *holders, *file.replicas]))
-        if len(confirmed) >= MIN_COPY_COUNT:  # A draining holder does not wait for a third copy that keeps failing.
+        placement = self._placement
+        loses_site = placement.diversity.has_several_sites and placement.spans_sites(holders) > placement.spans_sites(
+            confirmed
+        )
+        # A draining holder does not wait for a third copy that keeps failing, unless it has the last at a second site.
+        if len(confirmed) >= MIN_COPY_COUNT and not loses_site:
             is_copying = not self._states.failed_targets.issuperset(set(targets).difference(confirmed))
             kept_roots = [*confirmed, *(self._moved.get(name, file.replicas) if is_copying else ())]
-            roots = [root for root in roots if root in kept_roots or root not in self._placement.draining_roots]
+            roots = [root for root in roots if root in kept_roots or root not in placement.draining_roots]
         return tuple(roots[:count])

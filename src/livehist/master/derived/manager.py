@@ -121,11 +121,12 @@ class DerivedManager:
         name_list = list(names)
         self._steps.add_step(lambda _: self._machine.suspect_files(name_list))
 
-    def locate_remote_stores(self, writer_root: str) -> dict[str, list[str]]:
+    def locate_remote_stores(self, writer_root: str, excluded_roots: set[str]) -> dict[str, list[str]]:
         placement = self._machine.placement
         if writer_root not in placement.nodes:
             self._steps.add_step(lambda now: self._machine.set_nodes(self._stores.list_nodes(), now))
-        return {root: [placement.nodes[root].address] for root in placement.list_remote_candidates(writer_root)}
+        roots = placement.list_remote_candidates(writer_root, excluded_roots)
+        return {root: [placement.nodes[root].address] for root in roots}
 
     def locate_files(self, query_id: str, files: Iterable[FileRecord]) -> list[FileRecord]:
         """Return saved `files` of the query with their current replicas."""

@@ -81,17 +81,27 @@ class Placement:
         """An absence counts only while `holder` is attached, since the nodes of a site return one by one."""
         return now < max(map(self.get_change_time, (root, holder))) + MAX_ABSENCE_SECONDS
 
-    def list_remote_candidates(self, writer_root: str) -> list[str]:
+    def list_remote_candidates(self, writer_root: str, excluded_roots: Collection[str] = ()) -> list[str]:
         """Return the nodes at other sites that should get the files of `writer_root`, the best first."""
         if writer_root not in self.nodes:
             return []
         sites = self._workers_by_site.keys() - {self.nodes[writer_root].site}
         root_lists = [self._workers_by_site[site] or self._others_by_site[site] for site in sorted(sites)]
-        start, indexes = hash_text(writer_root), range(REMOTE_CANDIDATE_COUNT if sites else 0)
-        choices = (divmod(start + index, len(root_lists)) for index in indexes)
-        roots = [root_lists[site][node % len(root_lists[site])] for node, site in choices]
-        roots += [root for site in sorted(sites) for root in self._others_by_site[site]]
-        return list(dict.fromkeys(roots))[:REMOTE_CANDIDATE_COUNT]
+        start, count = hash_text(writer_root), len(root_lists) * max(map(len, root_lists), default=0)
+        choices = (divmod(start + index, len(root_lists)) for index in range(count))
+        roots = itertools.chain(
+            (root_lists[site][node % len(root_lists[site])] for node, site in choices),
+            (root for site in sorted(sites) for root in self._others_by_site[site]),
+        )
+        candidates: list[str] = []
+        for root in itertools.takewhile(lambda _: len(candidates) < REMOTE_CANDIDATE_COUNT, roots):
+            if root not in excluded_roots and root not in candidates:
+                candidates.append(root)
+        return candidates
+
+    def spans_sites(self, roots: list[str]) -> bool:
+        """Return whether those of `roots` that are attached are at several sites."""
+        return len({self.nodes[root].site for root in roots if root in self.nodes}) > 1
 
     def choose_replicas(
         self, file: FileRecord, holders: list[str], absent_roots: Collection[str], states: CopyStates
@@ -121,7 +131,7 @@ class Placement:
             return (
                 has_failed(root) and len(replicas) < MIN_COPY_COUNT,
                 prevents_spread,
-                has_failed(root),
+                has_failed(root) and 1 + states.failure_counts_by_site[node.site],
                 root not in holders,
                 root not in file.replicas,
                 not is_local,
@@ -151,7 +161,6 @@ class Placement:
         other_sites = _rotate_list([site for site in self._workers_by_site if site != holder.site], start)
         for site in [holder.site, *sorted(other_sites, key=states.failure_counts_by_site.__getitem__)]:
             roots = _rotate_list(self._workers_by_site.get(site, []), start >> 8) + self._others_by_site.get(site, [])
-            candidates += itertools.islice(filter(is_free, roots), 1)
             if working_root := next((root for root in roots if is_free(root) and root not in failed_roots), None):
                 separate_roots = (root for root in roots if self.nodes[root].host != holder.host and is_free(root))
                 candidates += (
@@ -160,6 +169,8 @@ class Placement:
                 )
                 if site != holder.site:
                     break
+            else:  # Each repair tries the next failed node, since any may have got space.
+                candidates += _rotate_list(list(filter(is_free, roots)), states.failure_counts_by_site[site])[:1]
         return list(dict.fromkeys(candidates))
 
     def _is_spread(self, roots: list[str]) -> bool:
@@ -167,7 +178,7 @@ class Placement:
         if not all(root in self.nodes for root in roots):
             return True  # An awaited node is judged when it is back.
         if self.diversity.has_several_sites:
-            return len({self.nodes[root].site for root in roots}) > 1
+            return self.spans_sites(roots)
         return not self.diversity.has_several_hosts or len({self.nodes[root].host for root in roots}) > 1
 
     def _index_nodes(self) -> None:

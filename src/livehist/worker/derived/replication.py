@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, UnavailableError
-from livehist.file_service.store_calls import call_store
+from livehist.file_service.store_calls import StoreRefusalError, call_store
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile
 from livehist.model.files import FileRecord
@@ -23,6 +23,7 @@ MAX_AVOIDANCE_SECONDS = 300.0  # That time doubles with each further failure. Be
 class _Avoidance(NamedTuple):
     end_time: float = -math.inf
     next_duration: float = AVOIDANCE_SECONDS
+    is_refusal: bool = False  # The leader then names another node. Each one behind a cut link would cost a timeout.
 
 
 class Replicator:
@@ -44,7 +45,7 @@ class Replicator:
             try:
                 await call_store(self._network, address, CopyFile(file, self._address, user))
             except LivehistError as error:
-                self._avoid_root(root)
+                self._avoid_root(root, isinstance(error, StoreRefusalError))
                 errors.append(str(error))
                 return False
             self._avoidances_by_root.pop(root, None)
@@ -68,10 +69,11 @@ class Replicator:
             raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
         return replace(file, replicas=file.replicas + roots)
 
-    def _avoid_root(self, root: str) -> None:
+    def _avoid_root(self, root: str, is_refusal: bool) -> None:
         if not self._has_failed(root):  # Concurrent copies fail together.
             duration = self._avoidances_by_root.get(root, _Avoidance()).next_duration
-            self._avoidances_by_root[root] = _Avoidance(get_time() + duration, min(2 * duration, MAX_AVOIDANCE_SECONDS))
+            next_duration = min(2 * duration, MAX_AVOIDANCE_SECONDS)
+            self._avoidances_by_root[root] = _Avoidance(get_time() + duration, next_duration, is_refusal)
 
     def _has_failed(self, root: str) -> bool:
         return get_time() < self._avoidances_by_root.get(root, _Avoidance()).end_time
@@ -79,8 +81,11 @@ class Replicator:
     async def _find_remote_candidate(self, own_root: str, excluded_roots: set[str]) -> tuple[str, str] | None:
         """While no leader answers, its last answer applies. A node that has left is tried as soon as it is back."""
         with contextlib.suppress(LivehistError):
-            servers = await self._directory.locate_remote_stores(own_root)
-            for root in servers.keys() - self._remote_servers.keys():
+            refusing_roots = [root for root, avoidance in self._avoidances_by_root.items() if avoidance.is_refusal]
+            servers = await self._directory.locate_remote_stores(
+                own_root, tuple(filter(self._has_failed, refusing_roots))
+            )
+            for root in servers.keys() - self._remote_servers.keys() - set(refusing_roots):
                 self._avoidances_by_root.pop(root, None)
             self._remote_servers = servers
         roots = (root for root in self._remote_servers if root not in excluded_roots and not self._has_failed(root))
