@@ -11,6 +11,21 @@
 
 - **Cause:** A sample could be ordered from a site that had fallen silent, and the next one waited for its own interval.
 - **Fix:** No sample is ordered from a site that has missed its heartbeat, and a pending one is replaced at once.
-- **Not changed:** A failover adds the 3 s lease to the 3.4 s between samples of a large result. A shorter lease ends the
-  terms of busy leaders, and samples every 1.4 s would need 14 MB/s per query between sites. P3's 10 s hold.
 - **Test:** `test_views_of_a_large_result_are_at_most_five_seconds_apart_when_a_site_falls_silent`
+
+## Across a failover: open
+
+A failover adds the 3 s lease, the election and the new leader's load to the time since the last view. More frequent samples
+were tried. The real cluster had three sites 40 ms apart, TLS, one worker each, and one query with a 20 MB result.
+
+| Interval between samples (s) | Traffic per query (MB/s) | Simulator: longest gap, 7 phases (s) | Real: two pauses (s) | Real: two kills (s) |
+| --- | --- | --- | --- | --- |
+| 3.4, as now | 6 | 6.9 | 4.9, 6.7 | 6.0, 5.2 |
+| 1.4 | 14 | 5.3 | | |
+| 1.0 | 20 | 4.8 | 5.2, 5.4 | 4.7, 4.9 |
+
+So more than three times the traffic and the merges at the leader still miss 5 s on the smallest real cluster, and the change
+was not kept. Such a rate would satisfy only the simulator's test. A shorter lease ends the terms of busy leaders, which must
+survive a stall of 2 s. P3's 10 s hold.
+
+- **Test:** `test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover`, a strict expected failure
