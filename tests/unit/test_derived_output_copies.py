@@ -18,10 +18,12 @@ def create_outputs(events):
     outputs = {
         "selected": livehist.Snapshot(selected, "selected"),
         "columns": livehist.Snapshot({"weight": weights}, "columns"),
+        "branches": livehist.Snapshot(events[events.x > 0], "branches"),
         "friend": livehist.Friend(records, "friend"),
         "entries": livehist.EntryList(mask),
     }
     weights *= 2
+    events.x.to_numpy()[:] = 0
     mask[0] = False
     selected["weight"] = records["weight"] = 3.0
     return outputs
@@ -31,8 +33,9 @@ def create_outputs(events):
 def test_later_changes_do_not_reach_derived_outputs(tmp_path, analysis):
     path, directory = write_events(tmp_path / "a.root", [1, 2]), tmp_path / "derived"
     assert len(livehist.run_local(analysis, path, derived_directory=directory).outputs["entries"]) == 2
-    weights = [uproot.open(path)["Events"].arrays().weight.tolist() for path in directory.rglob("*.root")]
-    assert weights == [[1, 1]] * 3
+    tables = [uproot.open(path)["Events"].arrays() for path in directory.rglob("*.root")]
+    assert [table.weight.tolist() for table in tables if "weight" in table.fields] == [[1, 1]] * 3
+    assert [table.x.tolist() for table in tables if "x" in table.fields] == [[1, 2]] * 2
 
 
 @pytest.mark.parametrize("count", [2, 3])

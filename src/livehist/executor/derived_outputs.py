@@ -8,6 +8,7 @@ import gc
 import io
 import os
 from collections.abc import Container, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -95,6 +96,20 @@ def _close_abandoned_files(directory: Path) -> None:
         )
 
 
+def _build_table(rows: Rows, columns: ChunkColumns) -> Table:
+    return build_table(rows.records, columns, rows.encoding.format == "ttree")
+
+
+def copy_table(columns: ChunkColumns, rows: Rows) -> Table | None:
+    """Return a table that shares no buffer with `rows`. Without rows, or after an error, `store_outputs` builds it."""
+    if len(rows.records):
+        with suppress(OutputError):
+            table = _build_table(rows, columns)
+            layouts = copy.deepcopy({name: column.layout.materialize() for name, column in table.columns.items()})
+            return table._replace(columns={name: ak.Array(layout) for name, layout in layouts.items()})
+    return None
+
+
 class DerivedOutputs:
     """`position` is that of `chunk` in its run."""
 
@@ -159,7 +174,7 @@ class DerivedOutputs:
         tree = target, rows.encoding.tree
         # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
         if len(records) or self._chunk.has_moments or not self._chunk.stop or tree not in _written_trees:
-            table = build_table(records, columns, rows.encoding.format == "ttree")
+            table = rows.table or _build_table(rows, columns)
             if rows.kind == "friend":
                 _check_stored_names(rows, table, columns)
             self._store_table(target, rows.encoding, table)

@@ -20,7 +20,7 @@ from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import is_local
 from livehist.executor import failures
-from livehist.executor.derived_outputs import DerivedOutputs
+from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.environment import set_analysis_variables
 from livehist.executor.global_generators import compute_seed
 from livehist.executor.loader import AnalysisLoader
@@ -49,6 +49,7 @@ from livehist.model.codec import decode
 from livehist.model.derived import DerivedPart, Target
 from livehist.model.metadata import decode_metadata
 from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
+from livehist.outputs.derived import capture_tables
 from livehist.outputs.partial import Partial
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.system.channel import BlockingChannel
@@ -286,7 +287,8 @@ class Executor:
                 opened_part.close()
                 columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             events = columns.build_events(_build_metadata(job, part))
-            with self._input_guard.check_reads():
+            copy_rows = (lambda _: None) if channel is None else functools.partial(copy_table, columns)
+            with self._input_guard.check_reads(), capture_tables(copy_rows):
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def iter_half_calls() -> Iterator[Callable[[], Any]]:

@@ -1,7 +1,8 @@
 """The outputs that become files at the sites, or selections for later queries."""
 
 import copy
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
 import msgspec
@@ -14,6 +15,8 @@ from livehist.model.files import DerivedKind
 
 _ENCODING_FIELDS = msgspec.structs.fields(Encoding)
 
+_table_copiers: list[Callable[["Rows"], Any]] = []
+
 
 def _convert_records(records: Any) -> Any:
     import awkward as ak
@@ -22,27 +25,17 @@ def _convert_records(records: Any) -> Any:
     array = ak.Array(array) if isinstance(array, dict | np.ndarray) and len(array) else array
     if not isinstance(array, ak.Array) or not array.fields:
         raise InvalidRequestError(f"records must be an array with fields or a dict of columns, not {records!r:.200}")
-    return ak.Array(_copy_layout(array.layout), behavior=array.behavior, attrs=array.attrs)
+    return copy.copy(array)
 
 
-def _iter_lazy_records(layout: Any) -> Iterator[Any]:
-    if hasattr(layout, "lazy_fields"):
-        yield layout
-    elif layout.is_record or layout.is_union:
-        for content in layout.contents:
-            yield from _iter_lazy_records(content)
-    elif not (layout.is_numpy or layout.is_unknown):
-        yield from _iter_lazy_records(layout.content)
-
-
-def _copy_layout(layout: Any) -> Any:
-    """The analysis may change its arrays before it returns. The branches of the events stay unread until then."""
-    copy_by_id = {}
-    for record in _iter_lazy_records(layout):
-        fields = record.lazy_fields
-        copies = {name: _copy_layout(fields.get_field(name)) for name in fields.names if name in fields.assigned_names}
-        copy_by_id[id(record)] = type(record)(fields.add_fields(copies), record.parameters) if copies else record
-    return copy.deepcopy(layout, copy_by_id)
+@contextmanager
+def capture_tables(copy_table: Callable[["Rows"], Any]) -> Iterator[None]:
+    """Give each new `Rows` of any thread its `table` at once, since the analysis may change its arrays later."""
+    _table_copiers.append(copy_table)
+    try:
+        yield
+    finally:
+        _table_copiers.pop()
 
 
 class Rows:
@@ -61,6 +54,7 @@ class Rows:
         self.records = _convert_records(records)
         self.encoding = encoding
         self.replace = replace
+        self.table: Any = _table_copiers[-1](self) if _table_copiers else None
 
 
 class Snapshot(Rows):
