@@ -192,6 +192,12 @@ def test_subclass_of_set_has_the_order_of_the_client(project, base, members):
     assert project.compute_outputs(analysis) == analysis(None) * 3
 
 
+def test_no_order_of_insertion_is_searched_for_members_that_hash_by_address(monkeypatch):
+    monkeypatch.delattr("livehist.model.ordered_sets._fill_set")
+    members = [object() for _ in range(50)]
+    assert list(build_ordered_set(set, members)) == members
+
+
 def test_members_that_sets_share_are_pickled_once():
     class Table:
         reduction_count = 0

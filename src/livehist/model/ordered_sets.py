@@ -5,10 +5,12 @@ import operator
 import random
 import weakref
 from collections.abc import Iterator
+from dataclasses import is_dataclass
 from typing import Any
 
 _ESCAPE_PROBABILITY = 0.1  # Of moving any member, to leave a local minimum.
 MAX_SEARCHED_MEMBER_COUNT = 10_000
+_MAX_DEPTH = 8
 _MAX_ATTEMPT_COUNT = 3000
 _MAX_INSERTION_COUNT = 300_000  # Of all attempts for one set.
 
@@ -49,6 +51,21 @@ class OrderedFrozenSet(_ClientOrder, frozenset[Any]):
     _base = frozenset
 
 
+def has_address_hash(value: Any, depth: int = 0) -> bool:
+    """That of None is one before Python 3.12."""
+    value_type: Any = type(value)
+    if value_type.__hash__ is object.__hash__:
+        return True
+    fields = (
+        value
+        if isinstance(value, tuple | frozenset)
+        else vars(value).values()
+        if is_dataclass(value) and hasattr(value, "__dict__")
+        else ()
+    )
+    return depth < _MAX_DEPTH and any(has_address_hash(item, depth + 1) for item in fields)
+
+
 def _fill_set(set_type: Any, members: list[Any], reserved_count: int) -> Any:
     """A set reserves its table for the keys of a dict, and otherwise grows in larger steps."""
     if set_type is frozenset:
@@ -60,7 +77,7 @@ def _fill_set(set_type: Any, members: list[Any], reserved_count: int) -> Any:
 
 def _find_insertion(set_type: type, members: list[Any]) -> tuple[list[Any], int] | None:
     """Search an order of insertion that gives a set the order of `members`. One exists if the hashes are equal."""
-    if len(members) > MAX_SEARCHED_MEMBER_COUNT:
+    if len(members) > MAX_SEARCHED_MEMBER_COUNT or any(map(has_address_hash, members)):
         return None
     successor_by_id = {id(first): second for first, second in itertools.pairwise(members)}
 

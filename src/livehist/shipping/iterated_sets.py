@@ -7,20 +7,18 @@ import pickle
 import sys
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import is_dataclass
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT
+from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, has_address_hash
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.local_modules import iter_code_objects
 from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
 from livehist.shipping.set_restoration import restore_set
 
-_MAX_DEPTH = 8
 _HASHING_NAMES = frozenset({"frozenset", "hash", "set"})
 
 
@@ -50,24 +48,9 @@ def has_secret_order(value: Any) -> bool:
     return is_set and len(value) > 1 and not all(isinstance(member, int | float | np.number) for member in value)
 
 
-def _has_address_hash(value: Any, depth: int = 0) -> bool:
-    """That of None is one before Python 3.12."""
-    value_type: Any = type(value)
-    if value_type.__hash__ is object.__hash__:
-        return True
-    fields = (
-        value
-        if isinstance(value, tuple | frozenset)
-        else vars(value).values()
-        if is_dataclass(value) and hasattr(value, "__dict__")
-        else ()
-    )
-    return depth < _MAX_DEPTH and any(_has_address_hash(item, depth + 1) for item in fields)
-
-
 def has_address_order(value: Any) -> bool:
     """Such a set has another order in every process, whatever the hash secret."""
-    return has_secret_order(value) and any(map(_has_address_hash, value))
+    return has_secret_order(value) and any(map(has_address_hash, value))
 
 
 def list_iterated_variables(
