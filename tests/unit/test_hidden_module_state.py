@@ -130,3 +130,17 @@ def test_connection_to_another_database_is_refused(project):
     with pytest.raises(LivehistError, match="DATABASE differs"):
         project.compute_outputs(analysis, files=["1.db", "2.db"])
     analysis.__globals__["DATABASE"].close()
+
+
+@pytest.mark.parametrize(
+    "definition",
+    ["def __new__(cls): return 100", "cut = property(None, lambda self, value: 100)"],
+    ids=["constructor", "setter"],
+)
+def test_edit_without_a_reload_is_refused(project, definition):
+    source = f"class Options:\n {definition}\ndef process(events): return int(bool(Options()))"
+    analysis = project.load_module(source)
+    assert project.compute_outputs(analysis) == 3
+    project.write_file("analysis.py", source.replace("100", "200"))
+    with pytest.raises(LivehistError, match="may have been edited"):
+        project.compute_outputs(analysis)

@@ -189,3 +189,23 @@ def test_jump_by_a_count_of_calls_is_refused(project, method):
     with pytest.raises(QueryFailedError, match="count of its calls"):
         project.compute_outputs(project.load_cell(source.replace("DISTANCE", "call_count")))
     assert len(set(project.compute_outputs(project.load_cell(source.replace("DISTANCE", "int(events.x[0])"))))) == 3
+
+
+def test_generic_function_of_a_cell_keeps_its_implementations(project):
+    analysis = project.load_cell("""
+        import functools
+        @functools.singledispatch
+        def count_items(value): return 1
+        @count_items.register
+        def _(value: list): return sum(map(count_items, value))
+        def process(events): return count_items([1, [2, 3]])
+    """)
+    assert project.compute_outputs(analysis) == 9
+
+
+def test_modules_of_a_withheld_directory_are_listed(project):
+    project.write_file("plugins/muon.py")
+    analysis = project.load_cell(
+        "import pkgutil\nprocess = lambda _: [m.name for m in pkgutil.iter_modules(['plugins'])]"
+    )
+    assert project.compute_outputs(analysis) == ["muon"] * 3

@@ -5,6 +5,7 @@ import functools
 import glob
 import io
 import os
+import pkgutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -144,6 +145,12 @@ def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any
     return _EntryIterator([*(entries | {entry.name: entry for entry in iterator}).values()]) if entries else iterator
 
 
+def _find_importer(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
+    """The import system would take a withheld directory for an absent one, without calling `os.stat`."""
+    os.path.isdir(path)
+    return call()
+
+
 def _run_command(guard: WithheldInputGuard, command: Any, call: Callable[[], Any]) -> Any:
     guard.check_command(str(command))
     return call()
@@ -163,6 +170,7 @@ _HANDLER_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
     (os, "listdir"): _list_directory,
     (os, "scandir"): _scan_directory,
     (os, "system"): _run_command,
+    (pkgutil, "get_importer"): _find_importer,
 }
 if sys.version_info[:2] == (3, 13):  # Its `Path.glob` holds the original functions.
     _HANDLER_BY_ATTRIBUTE[glob._StringGlobber, "scandir"] = _scan_directory

@@ -94,6 +94,15 @@ def _rebuild_dispatcher(function: FunctionType, local_types: dict[str, Any], opt
     return resolve_dispatcher_from_str("cpu")(function, local_types, options)
 
 
+def _is_generic_function(value: Any) -> bool:
+    return type(value) is FunctionType and value.__globals__ is vars(functools) and "registry" in vars(value)
+
+
+def _register_functions(generic_function: Any, function_by_type: dict[type, Any]) -> None:
+    for argument_type, function in function_by_type.items():
+        generic_function.register(argument_type, function)
+
+
 def _set_enum_state(enum_class: Any, state: tuple[Any, Any, dict[str, dict[str, Any]]]) -> None:
     set_class_state, class_state, attributes_by_member = state
     set_class_state(enum_class, class_state)
@@ -284,6 +293,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             return numba_objects.reduce_instance_type(value)
         elif numba_objects.is_typed_container(value):
             return numba_objects.reduce_typed_container(value)
+        elif _is_generic_function(value) and not is_importable(value):
+            return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register_functions
         elif isinstance(value, type | FunctionType):
             reduction = self._reduce_class(value) if isinstance(value, type) else self._reduce_function(value)
             if reduction is NotImplemented and value.__module__:

@@ -119,6 +119,12 @@ def _list_added_attributes(owner: Any) -> dict[str, Any]:
     return {name: item for name, item in attributes.items() if not _BUILTIN_ATTRIBUTE.fullmatch(name)}
 
 
+def _defines_constructor(owner: type) -> bool:
+    """Return whether `__new__` is written in the class, or holds the defaults of a named tuple."""
+    function = getattr(vars(owner).get("__new__"), "__func__", None)
+    return getattr(function, "__module__", None) == owner.__module__ or bool(vars(owner).get("_field_defaults"))
+
+
 def list_members(owner: Any) -> dict[str, Any]:
     """Return the assignable attributes of a module or definition, without the interpreter's own."""
     if not isinstance(owner, ModuleType | type | FunctionType):
@@ -133,8 +139,8 @@ def list_members(owner: Any) -> dict[str, Any]:
     if isinstance(owner, FunctionType):
         members.pop("_clear_cache", None)  # A bound method of the cache of `singledispatch`.
         members |= {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}
-    elif isinstance(owner, type) and issubclass(owner, tuple) and members.get("_field_defaults"):
-        members["__new__"] = owner.__new__  # It has the defaults of a named tuple.
+    elif isinstance(owner, type) and _defines_constructor(owner):
+        members["__new__"] = owner.__new__
     elif isinstance(owner, type) and (defaults := get_model_defaults(owner)):
         members[DEFAULTS_NAME] = defaults
     return members
@@ -194,7 +200,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
         case CellType():
             return [value.cell_contents]
         case property() | functools.cached_property():
-            return [value.fget if isinstance(value, property) else value.func]
+            return [value.fget, value.fset, value.fdel] if isinstance(value, property) else [value.func]
         case np.ndarray() if type(value) is np.ndarray and value.dtype.kind in "biufc":
             return [value.dtype.str, value.shape, xxhash.xxh3_128_digest(value.ravel().data)]
     if is_console(value) or any(value is generator for generator in list_global_generators()):
