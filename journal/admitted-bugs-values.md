@@ -27,4 +27,4 @@
 | | A ROOT export raises `OverflowError` for means beyond 1e154 | A TProfile stores sums of squares, which overflow. The export now raises an `OutputError` that names the output, and JSON holds it. |
 | | `!(max(Muon_pt) > 20)` drops events without muons | No bug, and as in 188a457: the maximum of nothing is absent, so the condition fails, negated or not. The manual now says so, and gives the veto. |
 | | With over ten series, colours repeat, also for an earlier query's | A limit of the palette, whose ten colours stay distinct under colour-vision deficiency. The legend and the readout name each series. |
-| | A `jitclass` that the script defines fails the query with `AssertionError` | Not fixed, and as in 188a457: cloudpickle cannot rebuild a class with numba's metaclass. No value is wrong. |
+| | A `jitclass` that the script defines fails the query with `AssertionError` | [Fixed](bug-jitclass_in_script_fails.md). |

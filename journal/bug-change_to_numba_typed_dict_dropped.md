@@ -6,7 +6,7 @@
 
 **Cause.** Its digest covered only an opaque address.
 
-**Fix.** Its items are hashed. It cannot be pickled, so a change is refused. Other objects that show nothing but their
-`repr`, such as `threading.local`, remain undetected.
+**Fix.** Its items are hashed, and a changed container is pickled as its types and items. Refusing it had stopped every memo that a trial
+call filled. The executor compares copies of the items, so it still refuses a count from a trial call.
 
-**Test.** `test_change_to_a_typed_list_is_refused` in tests/unit/test_import_check.py.
+**Test.** tests/unit/test_typed_containers.py.

@@ -6,6 +6,7 @@
 
 **Cause.** [Each executor has its own directory](bug-temporary_directory_of_module_is_the_clients.md), and nothing compared the contents.
 
-**Fix.** The submission is refused if the client's content differs from what a new import leaves.
+**Fix.** The submission is refused if the client has other files than a new import leaves.
+[Other contents are shipped](bug-import_that_writes_temporary_root_file_refused.md).
 
-**Test.** `test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_refused` in tests/unit/test_client_state.py.
+**Test.** `test_file_that_the_client_wrote_into_a_temporary_directory_of_a_module_is_shipped_or_refused` in tests/unit/test_client_state.py.

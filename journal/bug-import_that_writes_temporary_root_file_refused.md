@@ -1,11 +1,12 @@
-# An import that writes a temporary ROOT file is refused
+# An import that writes a temporary ROOT file was refused
 
 **Found by** an independent model that tested the repairs of code shipping, sets and hash secrets.
 
-**Symptom.** The submission fails although the script has modified nothing. Release 188a457 ran it only where workers saw the client's `TMPDIR`.
+**Symptom.** The submission failed although the script had modified nothing.
 
 **Cause.** [The contents are compared](bug-file_in_temporary_directory_of_module_ignored.md), and each ROOT file has a UUID and a time.
 
-**Fix.** None yet. Without the comparison, a file that the script has rewritten would be ignored silently. Write the file inside a cached function.
+**Fix.** Such a file cannot be told from one that the script has rewritten, and need not be: the client's content replaces the executor's,
+for up to 16 MiB. That is refused if the executor still has the file open, since its reader holds the old offsets.
 
-**Test.** An expected failure in tests/unit/test_open_analysis_bugs.py.
+**Test.** `test_import_may_write_a_temporary_file_that_differs_each_time` and the next two tests in tests/unit/test_client_state.py.

@@ -6,6 +6,6 @@
 
 **Cause.** A failed start was remembered for 60 s, which is meant for a failed installation of requirements.
 
-**Fix.** Without requirements, the next run starts another template.
+**Fix.** The next run starts another template, also with requirements. Only a failed build, or an exception of the template, is remembered.
 
-**Test.** `test_template_that_failed_to_start_is_started_again_at_once` in tests/unit/test_hash_secret.py.
+**Test.** `test_template_that_failed_to_start_is_started_again_at_once` and the next test in tests/unit/test_hash_secret.py.

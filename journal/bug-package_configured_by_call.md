@@ -14,4 +14,16 @@ Shipping every package that the script calls was tried with `modules=` on nine p
 its shipped lexer cache, and termcolor reads the client's `TERM`. Repeating the call needs its arguments, its order and
 the branch that ran, and repeats its side effects.
 
+Two narrower rules were built and removed:
+
+| Rule | Outcome |
+| --- | --- |
+| Follow the function's calls inside its package, two levels deep | It selected 233 of sympy's 456 functions, 675 of networkx's 732, and `termcolor.cprint`, and still missed the decorated `pyhf.set_backend`. |
+| Ship the package if the function is named like a setter | `pyhf.set_backend` took effect. But once the client had built a model, pyhf held weak references, and a correct analysis was refused. |
+
+A comparison cannot tell a package's settings from its caches, and does not see those that it keeps in C.
+
+For a call inside the analysis, treating matplotlib, scipy and xgboost like pure Python packages restored none of three settings between
+chunks, and made 30 small chunks take 5 to 20 times as long. A single process also keeps such a setting for its later calls.
+
 **Test.** tests/unit/test_configured_packages.py; the open form is in tests/unit/test_open_analysis_bugs.py.

@@ -18,8 +18,14 @@ The client reads `_Py_HashSecret`. A new interpreter draws its secret before any
 calls, overwrites the secret once it is no longer zero, and detaches. That takes 0.1 to 0.3 s. It worked with Python 3.11, 3.12 and 3.13,
 linked statically and dynamically. The executor compares the secret afterwards, so a kernel that forbids tracing causes a refusal.
 
-Only an executor that finds a difference asks for such a template, as does one whose variables hold a set of strings that the code may
-iterate. The secret is not among the digests of the code, so a rerun keeps its version and its compiled functions.
+**When.** Always. At first, only an executor that found a difference, or a global set of strings, asked for such a template. That took three
+stages per worker so that all agreed, and missed every set that only a function builds: libraries build and iterate sets all the time, so
+nothing shows which one reaches an output. The secret is not among the digests of the code, so a rerun keeps its version and its compiled
+functions.
+
+**Without `ptrace`.** Each worker tests the tracer when it starts, and reports the outcome with its slots. While one that failed is attached
+or lost, the leader removes the secret from new queries. Letting only that worker use the seed 0 would make the chunks of a query disagree,
+and refusing would stop analyses that 188a457 ran. A worker that joins later does not run a query that has a secret.
 
 A pickled set needs more than the secret, since its order also depends on its history. The executor searches an order of insertion that
 gives the client's. That succeeded for all of 52,500 sets of 3 to 12 strings, and for 99% of those of 18 to 70. Any other set arrives as a
@@ -28,10 +34,16 @@ subclass that iterates in the client's order. A module's set whose members hash 
 **Wrong guess.** That the tracer could write through `/proc/PID/mem`. An environment's template has a read-only `/proc`, so every
 query with requirements and a difference was refused.
 
-**Cost.** A template per client process and worker, of about 200 MB, among the eight that environments share. Of the seven public
-analyses, `wr` and `pocket` need one. The first query of `wr` took 33 s instead of 14 s on a loaded machine, and its second 8.5 s instead of 7.1 s.
+**Cost.** A template per client process and worker, of 125 to 150 MB, among the eight that environments share. On a loaded machine with one
+worker, a new process's first query took 3.3 to 4.9 s instead of 0.25 to 0.39 s, in six alternating runs, and its second 0.1 to 0.2 s either
+way. Spares and preloaded libraries do not serve it. With more than eight active clients per worker, templates are started repeatedly; that
+was not measured at scale. A client with `PYTHONHASHSEED=0` pays nothing, and neither does `run_local` or the process of a `LocalCluster`,
+whose base templates have that process's secret. Results that depend on the order of a set now differ between a script's runs, as in plain
+Python.
 
-**What remains.** A set that only a function builds has the order of the seed 0, as in release 188a457, and as in a single process
-with that seed. So has `hash(name)` in a function of a script, and a script's subclass of `set`. Nothing shows the dependence, and a template for every client would delay all first queries.
+**What remains.** On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
+as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or
+a replaced source of randomness can set it. The first needs a compiled library for each platform; the last needs a mount namespace and a
+permanent system call filter, which such a worker is likelier still to forbid.
 
-**Tests.** tests/unit/test_hash_secret.py and tests/unit/test_ordered_sets.py.
+**Tests.** tests/unit/test_hash_secret.py, tests/unit/test_ordered_sets.py and tests/cluster/test_client_hash_secret.py.

@@ -11,8 +11,8 @@ has the client's hash seed, packages and absolute paths, so it hides every diffe
 | Digests, with the small values in reserve | Chosen. |
 
 The fork remains for changes and edits. For each variable in use that it found equal, the artifact has a digest and, up to
-1 MiB, a pickle. An executor whose value differs is first replaced by one with [the client's hash secret](client-hash-secret.md). If
-it still differs, that takes the differing parts of the client's, and keeps its equal ones. A needless merge changes nothing, so that digest can be strict.
+1 MiB, a pickle. Executors have [the client's hash secret](client-hash-secret.md). One whose value
+differs takes the differing parts of the client's, and keeps its equal ones. A needless merge changes nothing, so that digest can be strict.
 
 Without a pickle a difference means a refusal, so a second digest omits what differs between correct imports: floats, and
 the objects of installed packages, some of which executors patch. Floats count too if the import lacked an input, or if
@@ -33,13 +33,7 @@ such as `os.cpu_count()`, now has the client's value, as a script's global alway
 
 ## What remains
 
-tests/unit/test_open_analysis_bugs.py has a test of each.
-
-| Form | Outcome | Why |
-| --- | --- | --- |
-| A change to a cached object of a library that exceeds 1 MiB | Wrong answer, as in 188a457 | Using such an object fills its own caches, so a comparison would refuse every trial call. |
-| A numba typed dict as a memo after a trial call | Refused; it ran in 188a457 | It cannot be told from a changed setting, which 188a457 dropped. If it were shipped, a trial call's counts in it would go unnoticed. |
-| A cached buffer of which a trial call has filled more than 1 MiB | [Refused](bug-large_buffer_or_rounded_table_refused.md); it ran in 188a457 | It cannot be told from a changed table. |
+A change to a library's cached object is unnoticed if that [has no pickle or exceeds 64 MiB](bug-change_to_large_cached_table_dropped.md).
 
 ## Public analyses
 

@@ -1,18 +1,23 @@
 """An analysis runs with the hash secret of its client."""
 
+import asyncio
 import contextlib
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 import livehist
-from livehist.errors import LivehistError, QueryFailedError
+from livehist.errors import LivehistError, QueryFailedError, UnavailableError
 from livehist.local import run
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
+from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
 from tests.unit.execution_fixtures import create_project  # noqa: F401
+from tests.unit.storage_fakes import run_with_virtual_clock
 
 requires_random_secret = pytest.mark.skipif(not any(get_hash_secret()), reason="executors have this process's secret")
 HEADER = "import enum, functools, hist, numpy\nLETTERS = 'abcdefghijklmnopqrstuvwxyz'\n"
@@ -169,3 +174,20 @@ def test_template_that_failed_to_start_is_started_again_at_once(project, monkeyp
     with contextlib.suppress(LivehistError):  # `run_local` may report the first failure.
         project.compute_outputs(analysis)
     assert project.compute_outputs(analysis) == 9
+
+
+@run_with_virtual_clock
+async def test_killed_template_of_an_environment_is_started_again_at_once(tmp_path, monkeypatch):
+    async def evict_environments():
+        return True
+
+    store = SimpleNamespace(
+        open_environment=lambda _: contextlib.nullcontext(tmp_path), evict_environments=evict_environments
+    )
+    start = mock.AsyncMock(side_effect=[UnavailableError("killed"), None])
+    monkeypatch.setattr("livehist.worker.executors.templates.Templates.get_template", start)
+    environments, key = EnvironmentTemplates(None, store), EnvironmentKey("user", ("scales==1.0",), b"")
+    with pytest.raises(UnavailableError, match="killed"):
+        await environments.get_templates(key, tmp_path)
+    await asyncio.sleep(1)
+    assert await environments.get_templates(key, tmp_path)

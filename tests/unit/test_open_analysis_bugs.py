@@ -1,5 +1,6 @@
 """Known cases in which a query differs from a single process. The README lists them."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -48,3 +49,23 @@ def test_set_that_only_a_function_builds_has_the_order_of_the_client_without_ptr
     script += "f = lambda _: list(set('abcdefgh')); print(livehist.run_local(f, 'events.root').outputs == f(0))"
     environment = os.environ | {"PYTHONHASHSEED": "1", "PYTHONPATH": str(Path(__file__).parents[2])}
     assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=200) == "True\n"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a library's object without a pickle can be neither sent nor told from a used one"
+)
+def test_change_to_a_cached_object_of_a_library_without_a_pickle_is_shipped_or_refused(project):
+    analysis = project.load_module("""
+        import functools, queue
+        load = functools.cache(lambda: queue.Queue(1))
+        def process(events): return [load().maxsize]
+    """)
+    analysis.__globals__["load"]().maxsize = 2
+    with contextlib.suppress(QueryFailedError):
+        assert project.compute_outputs(analysis) == [2] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="an executor has its own working directory")
+def test_name_of_the_working_directory_is_that_of_the_client(project):
+    analysis = project.load_cell("import os\ndef process(events): return [os.path.basename(os.getcwd())]")
+    assert project.compute_outputs(analysis) == analysis(None) * 3

@@ -14,13 +14,15 @@ _MAX_DEPTH = 8
 _MAX_ATTEMPT_COUNT = 3000
 _MAX_INSERTION_COUNT = 300_000  # Of all attempts for one set.
 
-_order_by_id: dict[int, dict[Any, None]] = {}  # Of instances of the user's subclasses.
+_order_by_id: dict[int, list[Any]] = {}  # Of instances of the user's subclasses.
 
 
-def _iter_in_order(members: Any, order: dict[Any, None]) -> Iterator[Any]:
+def _iter_in_order(members: Any, order: list[Any]) -> Iterator[Any]:
+    """Compare by identity, since a member's hash changes if its class was incomplete when it was inserted."""
     base: Any = set if isinstance(members, set) else frozenset
-    yield from (member for member in order if base.__contains__(members, member))
-    yield from (member for member in base.__iter__(members) if member not in order)
+    member_by_id = {id(member): member for member in base.__iter__(members)}
+    ordered_members = [member_by_id.pop(id(member)) for member in order if id(member) in member_by_id]
+    return iter([*ordered_members, *member_by_id.values()])
 
 
 class _ClientOrder:
@@ -28,7 +30,7 @@ class _ClientOrder:
 
     __slots__ = ()
     _base: Any
-    _order: dict[Any, None]
+    _order: list[Any]
 
     def __iter__(self: Any) -> Iterator[Any]:
         return _iter_in_order(self, self._order)
@@ -106,7 +108,7 @@ def refill_set(target: set[Any], members: list[Any]) -> bool:
     """Give `target` the order of its `members` in place, or return False if no order of insertion is found."""
     if type(target) is OrderedSet:
         set.__init__(target, members)
-        target._order = dict.fromkeys(members)
+        target._order = list(members)
         return True
     order, reserved_count = (insertion := _find_insertion(set, members)) or (members, 0)
     set.__init__(target, dict.fromkeys(order[:reserved_count]))
@@ -120,9 +122,9 @@ def rebuild_set_subclass(set_class: Any, members: list[Any]) -> Any:
     if len(result) != len(members) or not all(map(result.__contains__, members)):  # Its constructor converts them.
         return result
     if not (all(map(operator.is_, result, members)) or (base is set and refill_set(result, members))):
-        _order_by_id[id(result)] = dict.fromkeys(members)
+        _order_by_id[id(result)] = list(members)
         weakref.finalize(result, _order_by_id.pop, id(result))
-        set_class.__iter__ = lambda self: _iter_in_order(self, _order_by_id.get(id(self), {}))
+        set_class.__iter__ = lambda self: _iter_in_order(self, _order_by_id.get(id(self), []))
     return result
 
 
@@ -133,7 +135,7 @@ def build_ordered_set(set_type: type, members: list[Any]) -> Any:
     if insertion := _find_insertion(set_type, members):
         return _fill_set(set_type, *insertion)
     ordered = (OrderedSet if set_type is set else OrderedFrozenSet)(members)
-    ordered._order = dict.fromkeys(members)
+    ordered._order = list(members)
     return ordered
 
 
