@@ -1,9 +1,11 @@
 """Decides when a node of any role can be stopped without losing work or pausing commits."""
 
 import contextlib
+import sys
+from typing import NamedTuple
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import DiskFullError, NotFoundError, NotLeaderError, UnavailableError
+from livehist.errors import DiskFullError, InvalidRequestError, NotFoundError, NotLeaderError, UnavailableError
 from livehist.master.workers import REATTACH_TIMEOUT_SECONDS, WorkerTable
 from livehist.model.node_messages import GetMasterState, MasterState
 from livehist.storage.blobs.names import sum_blob_bytes
@@ -13,6 +15,16 @@ from livehist.tasks import TaskSet, get_time, run_all
 from livehist.transport.interface import Network
 
 MIN_AVAILABLE_BYTES = 1 << 20
+PEER_TIMEOUT_SECONDS = 300.0  # Without progress. A peer may be rebooting, or rejoining.
+MAX_POLL_GAP_SECONDS = 30.0  # A later request belongs to a new drain.
+
+
+class _Wait(NamedTuple):
+    """`remaining_counts` are the lowest numbers so far of peers without a vote, and then of missing blobs."""
+
+    remaining_counts: tuple[int, int]
+    deadline: float
+    polled_at: float
 
 
 async def _has_blobs_of(source: Replica, replica: Replica) -> bool:
@@ -42,6 +54,7 @@ class Drains:
         self._workers = workers
         self._tasks = tasks
         self._attach_deadlines: dict[str, float] = {}
+        self._waits: dict[str, _Wait] = {}  # By the name of the draining master.
 
     async def drain_node(self, name: str) -> bool:
         """Start or continue the drain, and return whether it has ended."""
@@ -61,13 +74,27 @@ class Drains:
         del others[target]
         if not others:  # A sole master has no successor.
             return True
-        if not all(state and state.can_vote for state in others.values()):
+        if addresses := [replica.address for replica, state in others.items() if not (state and state.can_vote)]:
+            self._record_wait(name, (len(addresses), 0), f"the master at {addresses[0]} is down or cannot vote")
             return False
         if not all(await run_all(_has_blobs_of(target, replica) for replica in others)):
+            count = sum(len(target.stored_names & replica.missing_names) for replica in others)
+            cause = f"the other masters lack {count:,} of its blobs" if count else "another master lists no blobs"
+            self._record_wait(name, (0, count or sys.maxsize), cause)
             return False
+        self._waits.pop(name, None)
         if name == self._leader_name:
             self._tasks.fail(NotLeaderError("it is being drained"))
         return name != self._leader_name
+
+    def _record_wait(self, name: str, remaining_counts: tuple[int, int], cause: str) -> None:
+        """Raise `InvalidRequestError` once `remaining_counts` have not fallen for `PEER_TIMEOUT_SECONDS`."""
+        wait, now = self._waits.pop(name, None), get_time()
+        if wait is None or remaining_counts < wait.remaining_counts or now > wait.polled_at + MAX_POLL_GAP_SECONDS:
+            wait = _Wait(remaining_counts, now + PEER_TIMEOUT_SECONDS, now)
+        if now >= wait.deadline:
+            raise InvalidRequestError(f"{name} is not drained, since {cause}; remove the cause, and drain it again")
+        self._waits[name] = wait._replace(polled_at=now)
 
     async def _get_master_state(self, address: str) -> MasterState | None:
         with contextlib.suppress(UnavailableError):
