@@ -212,3 +212,14 @@ def test_sample_that_returns_no_snapshot_does_not_keep_its_own_skim_silently(run
     with pytest.raises(QueryFailedError, match="skim_1' would keep its earlier rows while others"):
         run(functools.partial(write_unless_empty, "skim_{}", 50))
     assert [count_rows("skim_0"), count_rows("skim_1")] == [100, 100]
+
+
+def test_sample_with_another_output_does_not_keep_its_own_skim_silently(run_samples):
+    def write_regions(limit, events):
+        return write_unless_empty("skim_{}", limit, events) | {"all": write_unless_empty("all_{}", EVENT_COUNT, events)}
+
+    run, _ = run_samples
+    run(functools.partial(write_regions, EVENT_COUNT))
+    run(functools.partial(write_unless_empty, "all_{}", EVENT_COUNT))
+    with pytest.raises(QueryFailedError, match="skim_1' would keep its earlier rows while others"):
+        run(functools.partial(write_regions, 50), output_directory="parts")

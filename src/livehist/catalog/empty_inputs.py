@@ -5,9 +5,11 @@ a query that writes derived data, or has no chunk at all, ends with one call on 
 derived files count, and it may raise.
 """
 
+from collections.abc import Collection, Iterable
+
 from livehist.catalog.derived import build_dataset_name
 from livehist.model.chunks import Chunk, ChunkPlan
-from livehist.model.derived import PartsByTarget
+from livehist.model.derived import PartsByTarget, Target
 from livehist.model.files import FileRecord
 
 
@@ -18,10 +20,34 @@ def list_empty_inputs(plan: ChunkPlan, parts_by_target: PartsByTarget) -> list[s
     return [name for name, chunks in plan.chunks_by_dataset.items() if not chunks]
 
 
-def list_skipped_inputs(plan: ChunkPlan, parts_by_target: PartsByTarget) -> set[str]:
-    """Return the inputs with chunks of which none has written derived data, as after a return for lack of rows."""
-    sources = {target.source for target in parts_by_target}
-    return {name for name, chunks in plan.chunks_by_dataset.items() if chunks and name not in sources}
+def _list_name_patterns(name: str, input_name: str) -> set[tuple[str, str]]:
+    """Return the text before and after each occurrence of `input_name` in `name`."""
+    starts = (index for index in range(len(name)) if name.startswith(input_name, index))
+    return {(name[:start], name[start + len(input_name) :]) for start in starts}
+
+
+class SkippedInputs:
+    """Finds the skims that a query omits for some of its `input_names`, as after a return for lack of rows.
+
+    `names` are the inputs for which the analysis has returned no rows to store, unlike for others.
+    """
+
+    def __init__(self, input_names: Iterable[str], targets: Collection[Target]) -> None:
+        self._input_names = set(input_names)
+        writers = {target.source for target in targets if target.kind != "files"}
+        self.names = self._input_names - writers if writers else set()
+        skims = (target for target in targets if target.kind == "snapshot")
+        self._patterns = {pattern for target in skims for pattern in _list_name_patterns(target.name, target.source)}
+
+    def is_stale(self, name: str, source_names: Collection[str], has_replaced_sibling: bool) -> bool:
+        """Return whether the data set `name`, which the query does not write, belongs with those that it does.
+
+        That is so if one query has written both, or if their names differ only in that of the input.
+        """
+        if has_replaced_sibling and self.names.issuperset(source_names):
+            return True
+        sources = source_names if len(source_names) == 1 and self._input_names.issuperset(source_names) else ()
+        return any(self._patterns & _list_name_patterns(name, source) for source in sources)
 
 
 def build_empty_chunks(plan: ChunkPlan, file_by_input: dict[str, FileRecord]) -> list[Chunk]:
@@ -47,7 +73,7 @@ def describe_stale_dataset(name: str, input_name: str) -> str:
 
 def describe_skipped_dataset(name: str, input_name: str) -> str:
     return (
-        f"the data set {name!r} would keep its earlier rows while others of the same run are replaced: the analysis "
-        f"wrote nothing for {input_name!r}; return its Snapshot even if that has no rows, omit that input, or delete "
-        "that data set"
+        f"the data set {name!r} would keep its earlier rows while others like it are written: the analysis "
+        f"did not return it for {input_name!r}; return its Snapshot even if that has no rows, omit that input, "
+        "or delete that data set"
     )

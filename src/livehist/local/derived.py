@@ -21,7 +21,7 @@ from livehist.catalog.derived import (
     group_targets,
     list_group_files,
 )
-from livehist.catalog.empty_inputs import describe_skipped_dataset, describe_stale_dataset
+from livehist.catalog.empty_inputs import SkippedInputs, describe_skipped_dataset, describe_stale_dataset
 from livehist.catalog.replacement import (
     SkimSource,
     SourceFile,
@@ -96,20 +96,20 @@ def _list_source_names(sources: Sources) -> set[str]:
     return {file.name for file in sources.files} | {skim.name for skim in sources.skims}
 
 
-def _check_skipped_inputs(directories: list[Path], skipped_inputs: Mapping[str, Sources]) -> None:
-    """Raise if an earlier writer of `directories` has made another data set from one of `skipped_inputs` alone."""
-    earlier_ids = {_read_manifest(item).query_id for item in directories if (item / LOCAL_MANIFEST_NAME).exists()} - {
-        ""
-    }
-    for path in (
-        sorted(directories[0].parent.glob(f"*/{LOCAL_MANIFEST_NAME}")) if earlier_ids and skipped_inputs else ()
-    ):
-        manifest = _read_manifest(path.parent)
-        is_kept = manifest.query_id in earlier_ids and path.parent not in directories
-        if is_kept and any(file.entry_count for file in manifest.files):
-            for name, sources in skipped_inputs.items():
-                if _list_source_names(Sources(manifest.sources, manifest.skims)) <= _list_source_names(sources):
-                    raise QueryFailedError(describe_skipped_dataset(str(path.parent), name))
+def _check_skipped_inputs(
+    directories: list[Path], skipped: SkippedInputs, sources_by_input: Mapping[str, Sources]
+) -> None:
+    """Raise if a data set beside `directories` would keep the earlier rows of one of several inputs."""
+    paths = sorted(directories[0].parent.glob(f"*/{LOCAL_MANIFEST_NAME}")) if len(sources_by_input) > 1 else []
+    manifests = {path.parent: _read_manifest(path.parent) for path in paths}
+    earlier_ids = {manifests[directory].query_id for directory in directories if directory in manifests} - {""}
+    names_by_input = {name: _list_source_names(sources) for name, sources in sources_by_input.items()}
+    for directory, manifest in manifests.items():
+        if directory not in directories and any(file.entry_count for file in manifest.files):
+            old_names = _list_source_names(Sources(manifest.sources, manifest.skims))
+            for input_name in (name for name, names in names_by_input.items() if old_names and old_names <= names):
+                if skipped.is_stale(unquote(directory.name), [input_name], manifest.query_id in earlier_ids):
+                    raise QueryFailedError(describe_skipped_dataset(str(directory), input_name))
 
 
 def _list_earlier_sources(directory: Path, candidates: Iterable[Sources]) -> list[Sources]:
@@ -162,14 +162,14 @@ def export_datasets(
 
     products, sources_by_name = group_products(parts_by_target, job.user), {}
     directories = {name: _locate_dataset(derived_directory, name) for name in products}
-    writers = {target.source for target in parts_by_target}
-    skipped_inputs = {name: sources for name, sources in sources_by_input.items() if name not in writers}
+    skipped = SkippedInputs(sources_by_input, parts_by_target)
+    skipped_sources = [sources_by_input[name] for name in sorted(skipped.names)]
     derived_directory.mkdir(parents=True, exist_ok=True)
     with lock_file(derived_directory / LOCK_FILE_NAME):
-        _check_skipped_inputs(list(directories.values()), skipped_inputs)
+        _check_skipped_inputs(list(directories.values()), skipped, sources_by_input)
         for name, (targets, _) in products.items():
             items = [sources_by_input[target.source] for target in targets]
-            items += _list_earlier_sources(directories[name], skipped_inputs.values()) if skipped_inputs else ()
+            items += _list_earlier_sources(directories[name], skipped_sources) if skipped_sources else ()
             sources_by_name[name] = Sources(
                 [file for item in items for file in item.files], [skim for item in items for skim in item.skims]
             )

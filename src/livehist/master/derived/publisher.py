@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from livehist.catalog.catalog import Catalog, CatalogEntry
 from livehist.catalog.derived import check_trees, group_targets
 from livehist.catalog.empty_inputs import (
+    SkippedInputs,
     add_new_datasets,
     build_empty_chunks,
     describe_skipped_dataset,
     describe_stale_dataset,
     list_empty_inputs,
-    list_skipped_inputs,
 )
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
@@ -127,8 +127,9 @@ class Publisher:
             return True
         await self._check_parts(query, parts)
         targets_by_name = group_targets(parts, query.user)
-        published, skipped_inputs = self.list_published_names(query), list_skipped_inputs(job.plan, parts)
-        self._check_skipped_inputs(query, targets_by_name, skipped_inputs)
+        skipped = SkippedInputs((name for name, chunks in job.plan.chunks_by_dataset.items() if chunks), parts)
+        self._check_stale_datasets(query, targets_by_name, skipped)
+        published, skipped_inputs = self.list_published_names(query), skipped.names
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
             preparation = self._prepare_entries(query, publication, targets_by_name, skipped_inputs, resources)
@@ -175,13 +176,12 @@ class Publisher:
                 raise OutputError(describe_stale_dataset(info.name, min(origin.sources)))
         return parts
 
-    def _check_skipped_inputs(self, query: StoredQuery, names: Container[str], skipped_inputs: set[str]) -> None:
-        """Raise `OutputError` if an earlier writer of `names` has made another data set from `skipped_inputs` alone."""
+    def _check_stale_datasets(self, query: StoredQuery, names: Container[str], skipped: SkippedInputs) -> None:
         datasets = self._list_own_datasets(query.user)
         earlier_ids = {origin.query_id for info, origin in datasets if info.name in names}
         for info, origin in datasets:
-            is_kept = origin.query_id in earlier_ids and info.name not in names and info.event_count
-            if is_kept and skipped_inputs.issuperset(origin.sources):
+            is_kept = origin.kind != "files" and info.name not in names and info.event_count
+            if is_kept and skipped.is_stale(info.name, origin.sources, origin.query_id in earlier_ids):
                 raise OutputError(describe_skipped_dataset(info.name, min(origin.sources)))
 
     def _list_sources(self, query: StoredQuery, name: str, targets: list[Target], skipped_inputs: set[str]) -> set[str]:
