@@ -1,5 +1,7 @@
 """The bytes of directives and reports are bounded, and a parent notices a child that receives none."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -12,7 +14,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import encode
-from livehist.model.control_messages import Backlog, Capacity, JobEvents, JobReport
+from livehist.model.control_messages import Backlog, Capacity, Directive, JobEvents, JobReport
 from livehist.model.files import FileRecord, FriendPart
 from livehist.model.queries import ChunkFailure, FailureKind, LogRecord, Status, Usage
 from tests.unit.scheduling_fakes import FakeChild, build_job
@@ -126,3 +128,20 @@ def test_site_attaches_to_a_restored_master_that_repeats_a_term():
     for _ in ("handshake", "attachment"):
         site.send_report(None, now=1.0)
     assert list(restored.children) == ["a"]
+
+
+@pytest.mark.parametrize("remaining_lease_seconds", [0.5, 2.0])
+def test_logs_are_dropped_sooner_for_a_while_once_they_have_delayed_the_lease(remaining_lease_seconds):
+    def count_sent_logs(now):
+        for _ in range(50):
+            uplink.add_events(JobEvents("job", logs=[LogRecord(0.0, "worker", "x" * 16_000)]))
+        report = uplink.build_report({}, 0, now)
+        uplink.accept_directive(Directive("m", "m", report.sequence, "site", report.sequence, math.inf), now)
+        uplink.lease_deadline = math.inf
+        return len(report.job_events[0].logs)
+
+    uplink = Uplink("site", "site:1", "site", Capacity("site", {}, {}))
+    uplink.lease_deadline = remaining_lease_seconds
+    assert count_sent_logs(now=0.0) == 50
+    assert count_sent_logs(now=1.0) == (3 if remaining_lease_seconds < 1 else 50)
+    assert [count_sent_logs(now) for now in range(10, 100, 10)][-1] == 50

@@ -11,6 +11,10 @@ from livehist.model.queries import ChunkFailure
 
 MAX_UNACKNOWLEDGED_EVENTS = 1000
 MAX_UNACKNOWLEDGED_CHARACTERS = 1 << 20  # Beyond it, logs are dropped and the messages of failures are shortened.
+# That limit falls to this if events delay the lease's renewal, as on a slow link. It then doubles at the next interval.
+MIN_UNACKNOWLEDGED_CHARACTERS = 32 << 10
+LIMIT_DOUBLING_SECONDS = 10.0
+MIN_REMAINING_LEASE_SECONDS = 1.0
 SHORT_MESSAGE_LENGTH = 400
 MIN_STALL_SECONDS = 2.0  # A gap between directives, of several heartbeats.
 
@@ -38,6 +42,7 @@ class Uplink:
         self._new_events: dict[str, JobEvents] = {}
         self._sent_events: deque[JobEvents] = deque(maxlen=MAX_UNACKNOWLEDGED_EVENTS)
         self._character_count = 0  # At least that of all events.
+        self._max_character_count, self._limit_changed_at = MAX_UNACKNOWLEDGED_CHARACTERS, -math.inf
 
     @property
     def is_acknowledged(self) -> bool:
@@ -52,7 +57,7 @@ class Uplink:
         self.needs_snapshot = True
 
     def add_events(self, events: JobEvents) -> None:
-        if self._character_count > MAX_UNACKNOWLEDGED_CHARACTERS:
+        if self._character_count > self._max_character_count:
             events = replace(events, logs=[], failures=list(map(_shorten_failure, events.failures)))
         self._character_count += _count_characters(events)
         if events.job_id not in self._new_events:
@@ -71,6 +76,7 @@ class Uplink:
         """
         self._sequence += 1
         self.reported_at = now
+        self._update_character_limit(now)
         is_snapshot, self.needs_snapshot = self.needs_snapshot, False
         removed_job_ids = sorted(self._job_reports.keys() - other_job_ids - job_reports.keys())
         for job_id in removed_job_ids:
@@ -96,6 +102,14 @@ class Uplink:
             busy_slot_count=busy_slot_count,
             capacity=self._capacity if is_snapshot else None,
         )
+
+    def _update_character_limit(self, now: float) -> None:
+        is_lease_expiring = now < self.lease_deadline < now + MIN_REMAINING_LEASE_SECONDS
+        if is_lease_expiring and self._character_count > MIN_UNACKNOWLEDGED_CHARACTERS:
+            self._max_character_count, self._limit_changed_at = MIN_UNACKNOWLEDGED_CHARACTERS, now
+        elif now >= self._limit_changed_at + LIMIT_DOUBLING_SECONDS:
+            self._max_character_count = min(2 * self._max_character_count, MAX_UNACKNOWLEDGED_CHARACTERS)
+            self._limit_changed_at = now
 
     def accept_directive(self, directive: Directive, now: float) -> bool:
         """Return whether `directive` is newer than every directive applied so far."""
