@@ -16,7 +16,7 @@ async def test_restarted_worker_can_take_the_files_of_the_next_drain_at_once():
     async def call(*_, **__):
         return Response(DrainProgress(is_drained=True), b"")
 
-    async def is_drained(name):
+    async def is_drained(name, expects_nodes):
         return published_names[-1] == [name]
 
     site, published_names = SimpleNamespace(name="site", report=SimpleNamespace(address="site")), []

@@ -77,6 +77,8 @@ class Drains:
         if addresses := [replica.address for replica, state in others.items() if not (state and state.can_vote)]:
             self._record_wait(name, (len(addresses), 0), f"the master at {addresses[0]} is down or cannot vote")
             return False
+        if target.is_reachable and not target.is_listed:  # A new leader does not know its blobs yet.
+            return False
         if not all(await run_all(_has_blobs_of(target, replica) for replica in others)):
             count = sum(len(target.stored_names & replica.missing_names) for replica in others)
             cause = f"the other masters lack {count:,} of its blobs" if count else "another master lists no blobs"

@@ -113,7 +113,15 @@ class WorkerTable:
             return None
         if record != self._records.get(name):
             await self._commit_records({name: record})
-        return await self._derived.is_drained(name)
+        return await self._derived.is_drained(name, self._expects_other_nodes(name))
+
+    def _expects_other_nodes(self, name: str) -> bool:
+        """Return whether a node other than `name` is lost, or has been drained for a restart."""
+        return bool(self._draining_submasters.keys() - {name}) or any(
+            record.may_return if record.is_draining else self._find_site(other) is None
+            for other, record in self._records.items()
+            if other != name
+        )
 
     async def _drain_submaster(self, name: str, incarnation: str) -> bool:
         """A drain that fails is withdrawn, since no restart follows it."""
@@ -122,7 +130,7 @@ class WorkerTable:
             self._draining_submasters[name] = incarnation
             self._publish_draining_nodes()
         try:
-            return await self._derived.is_drained(name)
+            return await self._derived.is_drained(name, self._expects_other_nodes(name))
         except InvalidRequestError:
             await self._end_drain(name)
             raise

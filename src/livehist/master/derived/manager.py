@@ -21,7 +21,7 @@ from livehist.master.derived.machine import (
     TakeInventory,
     UpdateManifests,
 )
-from livehist.master.derived.placement import MIN_COPY_COUNT, hash_text
+from livehist.master.derived.placement import MAX_ABSENCE_SECONDS, MIN_COPY_COUNT, hash_text
 from livehist.master.derived.publication import Publication
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
@@ -76,6 +76,7 @@ class DerivedManager:
         self._steps = StepQueue(tasks)
         self._end_events: dict[Publication, asyncio.Event] = {}  # Of the open publications.
         self._polled_at_by_root: dict[str, float] = {}  # By a drain.
+        self._drain_deadlines: dict[str, float] = {}  # By root: until then, its drain waits for restarting nodes.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
@@ -87,28 +88,34 @@ class DerivedManager:
         roots = frozenset(DERIVED_ROOT_PREFIX + name for name in names)
         self._steps.add_step(functools.partial(self._machine.set_draining_roots, roots))
 
-    async def is_drained(self, name: str) -> bool:
-        """Return whether no data set and no resumable query needs a file of `name`. Raise if they cannot move."""
+    async def is_drained(self, name: str, expects_nodes: bool = False) -> bool:
+        """Return whether no data set and no resumable query needs a file of `name`. Raise if they cannot move.
+
+        With `expects_nodes`, other nodes may be restarting, so a lack of nodes must last to be an error.
+        """
         state: asyncio.Future[bool | str] = asyncio.get_running_loop().create_future()
-        self._steps.add_step(lambda now: state.set_result(self._poll_drain(name, now)))
+        self._steps.add_step(lambda now: state.set_result(self._poll_drain(name, now, expects_nodes)))
         if isinstance(result := await asyncio.shield(state), str):
             raise InvalidRequestError(result)
         return result
 
-    def _poll_drain(self, name: str, now: float) -> bool | str:
+    def _poll_drain(self, name: str, now: float, expects_nodes: bool = False) -> bool | str:
         """Return whether `name` is drained, or an error message."""
         self._update_machine(now)
         root, machine = DERIVED_ROOT_PREFIX + name, self._machine
         if now > self._polled_at_by_root.pop(root, -math.inf) + MAX_DRAIN_POLL_SECONDS:
             machine.restart_drain(root, now)
+            self._drain_deadlines[root] = now + MAX_ABSENCE_SECONDS
         if not machine.is_needed(root):
             return True
         if machine.holds_files(root) and machine.placement.diversity.copy_count < MIN_COPY_COUNT:
-            return (
-                f"fewer than {MIN_COPY_COUNT} other nodes can take the derived files of {name}; "
-                "restart it with its disk"
-            )
-        if error := machine.find_drain_error(root):
+            if not expects_nodes or now >= self._drain_deadlines[root]:
+                return (
+                    f"fewer than {MIN_COPY_COUNT} other nodes can take the derived files of {name}; "
+                    "restart it with its disk"
+                )
+            machine.restart_drain(root, now)  # Audits that fail for lack of nodes do not count.
+        elif error := machine.find_drain_error(root):
             return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
         return False

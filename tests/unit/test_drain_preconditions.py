@@ -1,0 +1,53 @@
+"""A drain neither ends on what a new leader does not know yet, nor fails while another node restarts."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from livehist.errors import InvalidRequestError
+from livehist.master.derived.manager import DerivedManager
+from livehist.master.derived.placement import MAX_ABSENCE_SECONDS, Diversity
+from livehist.master.drains import Drains
+from livehist.master.workers import WorkerTable
+from livehist.model.blob_messages import BlobCount
+from livehist.model.client_messages import DrainProgress
+from livehist.model.control_messages import Capacity
+from livehist.model.node_messages import MasterState
+from livehist.storage.blobs.replica import RemoteBlobStore, Replica
+from livehist.tasks import TaskSet, get_time
+from livehist.transport.interface import Response
+from tests.unit.storage_fakes import run_with_virtual_clock
+
+
+@run_with_virtual_clock
+async def test_master_is_not_drained_before_its_blobs_are_listed():
+    async def call(address, message, timeout):
+        is_state = type(message).__name__ == "GetMasterState"
+        return Response(MasterState(address, can_vote=True) if is_state else BlobCount(0, 1 << 40), b"")
+
+    network, workers = mock.Mock(call=call), mock.Mock(drain_node=mock.AsyncMock(return_value=None))
+    replicas = [Replica(name, RemoteBlobStore(network, name)) for name in "abc"]
+    drains = Drains("a", network, mock.Mock(replicas=replicas), workers, TaskSet())
+    for replica in replicas:
+        assert not await drains.drain_node("c")
+        replica.is_listed = True
+    assert await drains.drain_node("c")
+
+
+@pytest.mark.parametrize("is_other_restarting", [False, True])
+@run_with_virtual_clock
+async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restarting(is_other_restarting):
+    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
+    derived._update_machine = mock.Mock()
+    derived._machine = mock.Mock(is_needed=lambda root: root.endswith("b"), take_commands=lambda now: [])
+    derived._machine.placement.diversity = Diversity(copy_count=1)
+    site, network = mock.Mock(), mock.Mock(call=mock.AsyncMock(return_value=Response(DrainProgress(True), b"")))
+    site.name = "site"
+    site.capacity = Capacity("site", {"a": 0, "b": 0}, {}, incarnations_by_worker={"a": "1", "b": "1"})
+    table, start_time = WorkerTable(mock.AsyncMock(), network, {"site": site}, derived), get_time()
+    assert not is_other_restarting or await table.drain_node("a")
+    with pytest.raises(InvalidRequestError, match="fewer than 2 other nodes"):
+        while not await table.drain_node("b"):
+            await asyncio.sleep(0.25)
+    assert get_time() - start_time == pytest.approx(MAX_ABSENCE_SECONDS * is_other_restarting, abs=1)
