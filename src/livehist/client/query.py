@@ -34,6 +34,7 @@ from livehist.model.client_messages import (
     ShareQuery,
     UnreadableChunks,
     ViewHeader,
+    check_known_sequence,
 )
 from livehist.model.codec import decode
 from livehist.model.derived_messages import ListQueryFiles
@@ -253,7 +254,10 @@ class Query:
         return self._fetch_info(ControlQuery(self.id, action))
 
     def _fetch_info(self, request: ListQueries | ControlQuery | ShareQuery, deadline: float = math.inf) -> QueryInfo:
-        return self._update_info(self._connection.call(request, deadline=deadline).get_message(Queries).queries[0])
+        known_sequence = self.last_info.sequence
+        info = self._connection.call(request, deadline=deadline).get_message(Queries).queries[0]
+        check_known_sequence(self.id, info.sequence, known_sequence)
+        return self._update_info(info)
 
     def _update_info(self, info: QueryInfo) -> QueryInfo:
         with self._lock:

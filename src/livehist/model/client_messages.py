@@ -6,6 +6,7 @@ from typing import Any, Literal
 from msgspec import Struct, field
 from pyroaring import BitMap
 
+from livehist.errors import LivehistError
 from livehist.model.files import DatasetInfo, FileListVersion, FilePattern
 from livehist.model.message import Message
 from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
@@ -349,3 +350,12 @@ class RevokeTokens(Mutation):
     """Administrator only: revoke every token of `user`, and stop their queries."""
 
     user: str
+
+
+def check_known_sequence(query_id: str, sequence: int, known_sequence: int) -> None:
+    """`known_sequence` is the highest that a handle had seen before the request whose answer has `sequence`."""
+    if known_sequence > sequence:
+        raise LivehistError(
+            f"query {query_id} is at commit {sequence}, but this handle has seen commit {known_sequence}, "
+            "so the master was restored from an older state; continue with client.get_query(query.id)"
+        )

@@ -9,10 +9,9 @@ from weakref import WeakValueDictionary
 from cachetools import TTLCache
 from pyroaring import BitMap
 
-from livehist.errors import LivehistError
 from livehist.master.queries.stored_query import PendingView, StoredQuery
 from livehist.master.queries.view_threads import run_in_view_thread
-from livehist.model.client_messages import GetView, OutputSelection, ViewHeader
+from livehist.model.client_messages import GetView, OutputSelection, ViewHeader, check_known_sequence
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
 from livehist.outputs.chunk_moments import select_moments
@@ -58,11 +57,7 @@ class ViewPublisher:
         self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
-        if request.known_sequence > (sequence := query.state.info.sequence):
-            raise LivehistError(
-                f"query {query.id} is at commit {sequence}, but this handle has seen commit {request.known_sequence}, "
-                "so the master was restored from an older state; continue with client.get_query(query.id)"
-            )
+        check_known_sequence(query.id, query.state.info.sequence, request.known_sequence)
         if is_watching := request.selections is None and not request.final_only:
             query.next_commit_at = -math.inf
         if (view := await _wait_for_view(query, request)) is None:
