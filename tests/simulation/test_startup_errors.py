@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
+from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
 from livehist.model.queries import Status
 from tests.simulation.runner import run_seed
-from tests.simulation.scripted import run_script
+from tests.simulation.scripted import FAULT_SECONDS, run_script
 
 
 def list_workers(sites, worker_count):
@@ -75,3 +76,30 @@ def test_query_does_not_fail_while_a_recovered_site_runs_its_first_packet(monkey
 
 def test_sites_that_cannot_start_a_chunk_are_tried_within_the_liveness_limit():
     assert run_seed(2398).error is None
+
+
+def test_query_ends_if_one_site_cannot_log_and_the_other_cannot_start_it(monkeypatch):
+    async def fill_disk(script):
+        script.world.set_condition(("full disk", script.world.hosts["s0"]), FAULT_SECONDS)
+        assert await script.wait_for_status(timeout=MIN_LOG_TIMEOUT_SECONDS + 30) is Status.INCOMPLETE
+        [reason] = script.state.missing_chunks_by_reason
+        assert reason.endswith("s0, except at s1, where no worker can start the analysis")
+
+    # No seed has a fault that lasts this long, so the checker does not know this reason.
+    monkeypatch.setattr("tests.simulation.checker.check_missing_chunks", lambda *_: None)
+    run_script(monkeypatch, fill_disk, unstartable_workers=list_workers(["s1"], 2))
+
+
+def test_query_survives_two_restarts_of_the_only_worker_that_can_start_it(monkeypatch):
+    async def restart_worker(script):
+        host = script.world.hosts["s0w0"]
+        host.disturbed_until = script.world.kernel.now + 70
+        for _ in range(2):
+            await asyncio.sleep(20)
+            host.process.kill()
+            await asyncio.sleep(10)
+            script.cluster.start_host(host)
+        assert await script.wait_for_status(timeout=120) is Status.COMPLETE
+
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 60.0)
+    run_one_chunk(monkeypatch, restart_worker, 0.5, ["s0"], 2, ["s0w1"], unavailable_timeout=20)

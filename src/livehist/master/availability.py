@@ -50,6 +50,7 @@ class Availability:
         self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times.
         self.slow_failures = BitMap()
         self.blocked_since = math.inf
+        self.unstartable_sites: set[str] = set()  # Each has failed to start the job since its last finished packet.
         self._plan = plan
         self._urls = set(filter(is_url, plan.chunks_by_replica))
         self._failed: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))
@@ -59,7 +60,7 @@ class Availability:
         self._unfinished_count = self._worker_count = 0
         self._usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
-        self._unstartable_sites: set[str] = set()
+        self._has_retried_sites = False
         self._crash_sites: defaultdict[int, list[str]] = defaultdict(list)  # By chunk: the site of each crash.
         self._crashed_by_site: defaultdict[str, BitMap] = defaultdict(BitMap)  # Those that another site should try.
         self._messages: dict[int, str] = {}
@@ -121,8 +122,8 @@ class Availability:
 
     def set_startable(self, site: str, is_startable: bool) -> None:
         """A site that cannot start the job's code is no reader."""
-        if is_startable == (site in self._unstartable_sites):
-            self._unstartable_sites ^= {site}
+        if is_startable == (site in self.unstartable_sites):
+            self.unstartable_sites ^= {site}
             self._topology_version = None
 
     def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
@@ -148,6 +149,10 @@ class Availability:
         That final retry starts again if it saves a chunk, since a storage root may just have recovered.
         """
         if now - self.blocked_since < timeout:
+            return False
+        if self.unstartable_sites and (self._urls or self._chunks_with_friends) and not self._has_retried_sites:
+            # One of them may have recovered, and be the only site that reaches the file.
+            self.unstartable_sites, self._has_retried_sites, self._topology_version = set(), True, None
             return False
         if self._is_in_final_retry(remaining):
             return not remaining.intersect(self.readable)
@@ -244,7 +249,7 @@ class Availability:
         }
         working_sites = [name for name, site in sites.items() if site.slot_count]
         self._worker_count = sum(len(site.capacity.slots_by_worker) for site in sites.values())
-        readers = [name for name in working_sites if name not in self._unstartable_sites] or working_sites
+        readers = [name for name in working_sites if name not in self.unstartable_sites] or working_sites
         replicas_by_reader = {name: replicas_by_site[name] for name in readers}
         reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())
         usable = _subtract_chunks(

@@ -212,10 +212,11 @@ class MasterMachine(Parent[ClusterJob]):
         job.usage.add(events.usage)
         job.times.record_events(events)
         self._priorities.charge_user(job, events.active_seconds)
+        if events.weight or events.has_lost_attempt:  # That worker may have started the job, and may return.
+            job.startup_errors = StartupErrors()
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
-            job.startup_errors = StartupErrors()
             job.estimator.add_sample(site.name, site.slot_count, events)
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
@@ -349,17 +350,21 @@ class MasterMachine(Parent[ClusterJob]):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 
     def _end_if_unloggable(self, job: ClusterJob, now: float) -> None:
-        """End the query as incomplete once no sub-master with workers has been able to log a batch for the timeout."""
-        names = sorted(job.availability.local_by_site)
-        reports = [self.children[name].report.job_reports.get(job.spec.id) or JobReport() for name in names]
-        is_unloggable = names and job.ledger.owned and all(report.has_log_error for report in reports)
+        """End the query as incomplete once no site that can start it has been able to log a batch for the timeout."""
+        sites = job.availability.local_by_site
+        reports = {name: self.children[name].report.job_reports.get(job.spec.id) or JobReport() for name in sites}
+        names = sorted(name for name, report in reports.items() if report.has_log_error)
+        unstartable_names = sorted(sites.keys() - names)
+        is_unloggable = names and job.ledger.owned and job.availability.unstartable_sites.issuperset(unstartable_names)
         job.unloggable_since = min(job.unloggable_since, now) if is_unloggable else math.inf
         if now - job.unloggable_since < max(job.spec.options.unavailable_timeout, MIN_LOG_TIMEOUT_SECONDS):
             return
         # A site whose refused batch was discarded may have recovered. Its next batch shows that.
-        other_reports = [report for report in reports if not report.is_log_failing]
+        other_reports = [report for report in reports.values() if not report.is_log_failing]
         if len(other_reports) < len(reports) and not any(report.working or report.finished for report in other_reports):
             reason = f"the disk of the sub-master is full or failing at each site with workers: {', '.join(names)}"
+            if unstartable_names:
+                reason += f", except at {', '.join(unstartable_names)}, where no worker can start the analysis"
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, {reason: job.ledger.owned.copy()}))
 
     def _find_startup_error(self, job: ClusterJob, site: str) -> str | None:

@@ -89,6 +89,7 @@ class JobEvents(Struct, array_like=True):
     `weight` and `service_seconds`, their slot time without any waiting, are those of the finished chunks.
     `active_seconds` is all slot time, that of unfinished runs included. `slowest_file` is (seconds of a chunk, name).
     `cost_factors` has, by file name, the multiple of its estimate that a costly chunk took.
+    `has_lost_attempt` says that a worker was lost which had not failed to start the job, and held a chunk of it.
     """
 
     job_id: str
@@ -105,6 +106,7 @@ class JobEvents(Struct, array_like=True):
     service_seconds: float = 0.0
     waiting_seconds: dict[WaitReason, float] = {}
     slowest_file: tuple[float, str] = (0.0, "")
+    has_lost_attempt: bool = False
 
     def add_waiting(self, reason: WaitReason, seconds: float) -> None:
         if seconds > 0:
@@ -115,6 +117,7 @@ class JobEvents(Struct, array_like=True):
         self.usage.add(other.usage)
         self.startup_error = other.startup_error or (None if other.usage.chunk_count else self.startup_error)
         self.weight += other.weight
+        self.has_lost_attempt |= other.has_lost_attempt
         self.service_seconds += other.service_seconds
         for reason, seconds in other.waiting_seconds.items():
             self.add_waiting(reason, seconds)

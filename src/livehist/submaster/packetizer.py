@@ -177,6 +177,10 @@ class Packetizer(OutputCollector):
             self._planner.request_plan(job, child.last_received_at)
 
     def _remove_child(self, child: Child) -> None:
+        for job in map(self.jobs.__getitem__, child.job_ids):
+            failures = job.startup_failures
+            if failures.is_failing and not failures.has_failed(child.name) and job.compute_unfinished(child.name):
+                self._failure_events.append(JobEvents(job.spec.id, has_lost_attempt=True))
         super()._remove_child(child)
         self._packets.remove_worker(child.name)
         for job in self.jobs.values():

@@ -33,6 +33,9 @@ class StartupFailures:
     def is_failing(self) -> bool:
         return self._failing_since < math.inf
 
+    def has_failed(self, worker: str) -> bool:
+        return worker in self._by_worker
+
     def record_failure(self, worker: str, now: float) -> None:
         previous = self._by_worker.get(worker)
         self._by_worker[worker] = _Failure(previous.first_at if previous else now, now)
