@@ -199,9 +199,12 @@ def write_unless_empty(template, limit, events):
 
 
 def test_sample_that_returns_no_snapshot_stays_a_source_of_a_common_skim(run_samples):
+    def write_regions(limit, events):
+        return write_unless_empty("skim", limit, events) | {"all": write_unless_empty("all", EVENT_COUNT, events)}
+
     run, count_rows = run_samples
     for limit in (EVENT_COUNT, 50, 20):
-        run(functools.partial(write_unless_empty, "skim", limit))
+        run(functools.partial(write_regions, limit))
         assert count_rows("skim") == limit
 
 

@@ -27,15 +27,12 @@ def _list_name_patterns(name: str, input_name: str) -> set[tuple[str, str]]:
 
 
 class SkippedInputs:
-    """Finds the skims that a query omits for some of its `input_names`, as after a return for lack of rows.
-
-    `names` are the inputs for which the analysis has returned no rows to store, unlike for others.
-    """
+    """Finds the skims that a query omits for some of its `input_names`, as after a return for lack of rows."""
 
     def __init__(self, input_names: Iterable[str], targets: Collection[Target]) -> None:
         self._input_names = set(input_names)
         writers = {target.source for target in targets if target.kind != "files"}
-        self.names = self._input_names - writers if writers else set()
+        self._silent_names = self._input_names - writers if writers else set()
         skims = (target for target in targets if target.kind == "snapshot")
         self._patterns = {pattern for target in skims for pattern in _list_name_patterns(target.name, target.source)}
 
@@ -44,7 +41,7 @@ class SkippedInputs:
 
         That is so if one query has written both, or if their names differ only in that of the input.
         """
-        if has_replaced_sibling and self.names.issuperset(source_names):
+        if has_replaced_sibling and self._silent_names.issuperset(source_names):
             return True
         sources = source_names if len(source_names) == 1 and self._input_names.issuperset(source_names) else ()
         return any(self._patterns & _list_name_patterns(name, source) for source in sources)

@@ -162,14 +162,15 @@ def export_datasets(
 
     products, sources_by_name = group_products(parts_by_target, job.user), {}
     directories = {name: _locate_dataset(derived_directory, name) for name in products}
-    skipped = SkippedInputs(sources_by_input, parts_by_target)
-    skipped_sources = [sources_by_input[name] for name in sorted(skipped.names)]
     derived_directory.mkdir(parents=True, exist_ok=True)
     with lock_file(derived_directory / LOCK_FILE_NAME):
-        _check_skipped_inputs(list(directories.values()), skipped, sources_by_input)
+        _check_skipped_inputs(
+            list(directories.values()), SkippedInputs(sources_by_input, parts_by_target), sources_by_input
+        )
         for name, (targets, _) in products.items():
-            items = [sources_by_input[target.source] for target in targets]
-            items += _list_earlier_sources(directories[name], skipped_sources) if skipped_sources else ()
+            others = dict(sources_by_input)
+            items = [others.pop(source) for source in dict.fromkeys(target.source for target in targets)]
+            items += _list_earlier_sources(directories[name], others.values()) if others else ()
             sources_by_name[name] = Sources(
                 [file for item in items for file in item.files], [skim for item in items for skim in item.skims]
             )

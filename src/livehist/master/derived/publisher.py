@@ -108,7 +108,7 @@ class Publisher:
             raise OutputError(f"the query writes {count} data sets; the limit is {MAX_DATASETS_PER_QUERY}")
         _check_metadata_size(query, targets_by_name)
         with contextlib.suppress(UnavailableError, ProtocolError):  # The publication repeats it.
-            await self._check_replacements(query, targets_by_name, skipped_inputs=None)
+            await self._check_replacements(query, targets_by_name, processed_inputs=None)
 
     async def publish_datasets(self, query: StoredQuery, job: ClusterJob, is_interrupted: Callable[[], bool]) -> bool:
         """Return False if `is_interrupted` first, and raise `OutputError` if files are lost.
@@ -127,19 +127,19 @@ class Publisher:
             return True
         await self._check_parts(query, parts)
         targets_by_name = group_targets(parts, query.user)
-        skipped = SkippedInputs((name for name, chunks in job.plan.chunks_by_dataset.items() if chunks), parts)
-        self._check_stale_datasets(query, targets_by_name, skipped)
-        published, skipped_inputs = self.list_published_names(query), skipped.names
+        processed_inputs = {name for name, chunks in job.plan.chunks_by_dataset.items() if chunks}
+        self._check_stale_datasets(query, targets_by_name, SkippedInputs(processed_inputs, parts))
+        published = self.list_published_names(query)
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
-            preparation = self._prepare_entries(query, publication, targets_by_name, skipped_inputs, resources)
+            preparation = self._prepare_entries(query, publication, targets_by_name, processed_inputs, resources)
             if (entries := await _run_with_views(preparation, query, is_interrupted)) is None:
                 return False
             if entries:
                 async with self._catalog.lock_names(targets_by_name):
                     if not published:  # Two queries that have each published something must not wait for each other.
                         self._check_predecessors(query, targets_by_name)
-                    await self._check_replacements(query, targets_by_name, skipped_inputs)
+                    await self._check_replacements(query, targets_by_name, processed_inputs)
                     await self._catalog.commit_derived_entries(entries)
                 query.record_event("data sets published")
         return True
@@ -184,11 +184,13 @@ class Publisher:
             if is_kept and skipped.is_stale(info.name, origin.sources, origin.query_id in earlier_ids):
                 raise OutputError(describe_skipped_dataset(info.name, min(origin.sources)))
 
-    def _list_sources(self, query: StoredQuery, name: str, targets: list[Target], skipped_inputs: set[str]) -> set[str]:
+    def _list_sources(
+        self, query: StoredQuery, name: str, targets: list[Target], processed_inputs: set[str]
+    ) -> set[str]:
         """A source of the earlier version stays one if the query has processed it, and selected no row."""
         old = self._catalog.find_replaced_dataset(name, query.user)
         earlier_sources = old.origin.sources if old and old.origin else {}
-        return {target.source for target in targets} | skipped_inputs.intersection(earlier_sources)
+        return {target.source for target in targets} | processed_inputs.intersection(earlier_sources)
 
     def _list_own_datasets(self, user: str) -> list[tuple[DatasetInfo, Origin]]:
         return [(info, origin) for info, origin in self._catalog.list_derived_datasets() if info.owner == user]
@@ -198,7 +200,7 @@ class Publisher:
         query: StoredQuery,
         publication: Publication,
         targets_by_name: dict[str, list[Target]],
-        skipped_inputs: set[str],
+        processed_inputs: set[str],
         resources: contextlib.AsyncExitStack,
     ) -> list[CatalogEntry]:
         with self._manager.run_publication(publication) as has_ended:
@@ -213,24 +215,24 @@ class Publisher:
                 lambda: resources.enter_async_context(self._catalog.prepare_entry(name, query.user, files, metadata)),
                 query.state.info.options.unavailable_timeout,
             )
-            sources = self._list_sources(query, name, targets, skipped_inputs)
+            sources = self._list_sources(query, name, targets, processed_inputs)
             origin = await self._origins.build_origin(query, targets[0], sources)
             return replace(entry, info=replace(entry.info, origin=replace(origin, row_count=entry.info.event_count)))
 
         return await map_bounded(prepare_entry, files_by_name, MAX_CONCURRENT_DATASETS)
 
     async def _check_replacements(
-        self, query: StoredQuery, targets_by_name: dict[str, list[Target]], skipped_inputs: set[str] | None
+        self, query: StoredQuery, targets_by_name: dict[str, list[Target]], processed_inputs: set[str] | None
     ) -> None:
-        """While `skipped_inputs` is None, any data set of the query may still contribute to each name."""
+        """While `processed_inputs` is None, any data set of the query may still contribute to each name."""
         for name, targets in targets_by_name.items():
             old = self._catalog.find_replaced_dataset(name, query.user)
             if old is None or old.origin is None or all(target.replace for target in targets):
                 continue
-            if skipped_inputs is not None or (query.id, old.manifest_blob) not in self._replacements:
+            if processed_inputs is not None or (query.id, old.manifest_blob) not in self._replacements:
                 names = set(query.definition.metadata_by_dataset)
-                if skipped_inputs is not None:
-                    names = self._list_sources(query, name, targets, skipped_inputs)
+                if processed_inputs is not None:
+                    names = self._list_sources(query, name, targets, processed_inputs)
                 origin = await self._origins.build_origin(query, targets[0], names)
                 await self._origins.check_replacement(name, old.origin, origin)
                 self._replacements[query.id, old.manifest_blob] = None
