@@ -7,6 +7,6 @@
   each master also stayed valid for good, so an original that an empty disk had replaced had the same effect.
 - **Fix:** Each start is counted on the disk and then in etcd. A disk with a lower count is another disk. The first disk
   needs one running peer, so three of them cannot start each other. A sole master refuses any disk but its last.
-- **Cost:** Restoring only a sole master's directory, from before its last start, needs `external-etcd-id-disk` deleted.
+- **Cost:** Restoring only a sole master's directory, from before its last start, needs the file `disk-is-current`.
 - **Limit:** A copy looks current until the master's next start.
 - **Test:** `tests/cluster/test_external_etcd.py`.

@@ -10,6 +10,7 @@ import psutil
 
 from livehist.errors import UnavailableError
 from livehist.storage.etcd.member import EtcdMember, EtcdPeer, EtcdTlsFiles
+from livehist.storage.etcd.process import EtcdConfiguration
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
 from tests.storage_servers import reserve_port
 
@@ -22,6 +23,18 @@ def create_tls_files(directory):
     command = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN=master -addext subjectAltName=IP:{HOST}"
     subprocess.run([*command.split(), "-out", certificate_file, "-keyout", key_file], check=True, capture_output=True)
     return EtcdTlsFiles(str(certificate_file), str(key_file), str(certificate_file))
+
+
+def extend_timeouts(monkeypatch):
+    """The short ones serve failovers. A test that needs none, and repeats no call, must also pass on a busy machine."""
+
+    def build_arguments(*arguments, **options):
+        return [*original_build(*arguments, **options), "--election-timeout=5000"]
+
+    original_build = EtcdConfiguration.build_arguments
+    monkeypatch.setattr(EtcdConfiguration, "build_arguments", build_arguments)
+    for name in ("etcd.store._MIN", "etcd.store._MAX", "metadata.fenced._RETRY"):
+        monkeypatch.setattr(f"livehist.storage.{name}_TIMEOUT_SECONDS", 120.0)
 
 
 async def wait_until(predicate):

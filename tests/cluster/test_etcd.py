@@ -25,7 +25,7 @@ from livehist.storage.etcd.member import FORCE_FILE_NAME
 from livehist.storage.etcd.process import EtcdConfiguration, find_etcd
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore
 from livehist.storage.metadata.election import Election
-from tests.cluster.etcd_cluster import HOST, EtcdCluster, wait_until
+from tests.cluster.etcd_cluster import HOST, EtcdCluster, extend_timeouts, wait_until
 from tests.history.faults import emulate_reboot
 from tests.metadata_checks import check_metadata_store
 
@@ -109,7 +109,8 @@ def corrupt_state_file(directory):
 
 @pytest.mark.parametrize("has_tls", [True, False])
 @run_in_event_loop
-async def test_store_implements_the_interface(tmp_path, has_tls):
+async def test_store_implements_the_interface(tmp_path, monkeypatch, has_tls):
+    extend_timeouts(monkeypatch)
     async with EtcdCluster(tmp_path, has_tls=has_tls) as cluster:
         await cluster.bootstrap_members()
         await check_metadata_store(cluster.store)
@@ -136,7 +137,8 @@ async def test_read_leaves_a_member_that_stalls_within_a_response_but_not_a_slow
 
 
 @run_in_event_loop
-async def test_both_ports_require_a_client_certificate(tmp_path):
+async def test_both_ports_require_a_client_certificate(tmp_path, monkeypatch):
+    extend_timeouts(monkeypatch)
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
         for port in (cluster.peers["a"].client_port, cluster.peers["a"].peer_port):
@@ -446,7 +448,7 @@ async def test_rejoin_survives_a_crash_after_each_membership_change(tmp_path, mo
             await cluster.stop_members("c")
             cluster.start_members("c")
         await cluster.check_saved_entries("abc")
-        members = (await cluster.gateways["c"].call("cluster/member/list", {}))["members"]
+        members = (await wait_until(lambda: cluster.gateways["c"].call("cluster/member/list", {})))["members"]
         assert [member.get("isLearner") for member in members] == [None] * 3
 
 
@@ -465,7 +467,8 @@ async def test_rejoin_waits_while_the_disk_is_full(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
-async def test_writes_resume_after_the_nospace_alarm(tmp_path):
+async def test_writes_resume_after_the_nospace_alarm(tmp_path, monkeypatch):
+    extend_timeouts(monkeypatch)
     async with EtcdCluster(tmp_path, quota_bytes=4 << 20) as cluster:
         await cluster.bootstrap_members()
         with pytest.raises(UnavailableError, match="database space exceeded"):

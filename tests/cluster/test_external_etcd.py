@@ -23,7 +23,7 @@ from livehist.storage.etcd.external import ExternalEtcdStore
 from livehist.storage.etcd.store import EtcdStore
 from livehist.testing.generator import generate_dataset
 from livehist.transport.credentials import TlsFiles
-from tests.cluster.etcd_cluster import HOST, create_tls_files
+from tests.cluster.etcd_cluster import HOST, create_tls_files, extend_timeouts
 from tests.cluster.test_derived_data import wait_until, write_tree
 from tests.cluster.test_derived_life_cycle import read_ids, submit_skim
 from tests.cluster.test_etcd import fail_write
@@ -34,7 +34,8 @@ LIMIT_OPTIONS = ["--max-txn-ops=20000", "--max-request-bytes=9437184"]
 
 
 @pytest.fixture
-def tls(tmp_path, require_program):
+def tls(tmp_path, require_program, monkeypatch):
+    extend_timeouts(monkeypatch)
     require_program("etcd")
     return create_tls_files(tmp_path)
 
@@ -93,7 +94,9 @@ def test_store_uses_only_its_own_keys(tmp_path, tls):
 def test_store_opens_on_a_full_disk(tmp_path, tls, monkeypatch, is_upgraded):
     async def write_entry():
         async with open_store(tls, "first", tmp_path / "a") as (store, _):
-            assert await store.transact({}, {"election/leader": b""})
+            assert await store.transact(
+                {}, {"election/leader": b""} | ({"cluster/v1/disks/a:1": None} if is_upgraded else {})
+            )
 
     with run_etcd(tmp_path, tls):
         uvloop.run(write_entry())
@@ -160,6 +163,9 @@ def test_copy_of_a_disk_needs_both_peers_once_the_other_has_started(tmp_path, tl
         assert [start_master(f"{name}:1", name) for name in "abc"] == [0, 0, 0]
         shutil.copytree(tmp_path / "a", tmp_path / "copy")
         assert [start_master("a:1", name) for name in ("copy", "copy", "a", "a")] == [0, 0, 2, 0]
+        (tmp_path / "a/id-disk").unlink()  # As in a copy from before the upgrade.
+        (tmp_path / "copy/disk-is-current").touch()
+        assert [start_master("a:1", name) for name in ("a", "copy", "a", "copy")] == [2, 0, 2, 1]
 
 
 def test_replaced_master_waits_until_a_peer_lists_it_again(tmp_path, tls, caplog):

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple, Self
 
 from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.storage.etcd.member import CURRENT_DISK_FILE_NAME
 from livehist.storage.etcd.process import MAX_REQUEST_BYTES, MAX_TRANSACTION_OPERATIONS, check_patch_version
 from livehist.storage.etcd.store import EtcdStore
 from livehist.system.durable_files import write_file
@@ -20,6 +21,7 @@ _MASTERS_KEY = "cluster/v1/masters"
 _DISK_PREFIX = "cluster/v1/disks/"  # By address, each master's first and last `_Disk`.
 _ELECTION_PREFIX = "election/"  # It is empty until a master has served.
 _RETRY_INTERVAL_SECONDS = 2.0
+_LIMIT_CHECK_TIMEOUT_SECONDS = 60.0  # The default one adapts to small requests.
 _LIMIT_ERROR_PATTERN = re.compile("too many operations|larger than max|request is too large")
 
 
@@ -55,6 +57,7 @@ class ExternalEtcdStore:
         self._prefix = key_prefix.removesuffix("/") + "/"
         self._id_path = id_path
         self._disk_id_path = id_path.with_name(id_path.name + "-disk")
+        self._override_path = id_path.with_name(CURRENT_DISK_FILE_NAME)
         self._id = id_path.read_bytes() if id_path.exists() else None
         self._disk_entries: dict[str, bytes] = {}
 
@@ -95,8 +98,11 @@ class ExternalEtcdStore:
     async def _check_limits(self) -> None:
         """A transaction without writes is subject to the limits, but does not enter etcd's log."""
         try:
-            await self.transact(dict.fromkeys(map(str, range(MAX_TRANSACTION_OPERATIONS - 1))), {})
-            await self.transact({"0": bytes(MAX_REQUEST_BYTES)}, {})
+            for conditions in (
+                dict.fromkeys(map(str, range(MAX_TRANSACTION_OPERATIONS))),
+                {"0": bytes(MAX_REQUEST_BYTES)},
+            ):
+                await self._store.transact(self._add_prefix(conditions), {}, _LIMIT_CHECK_TIMEOUT_SECONDS)
         except UnavailableError as error:
             if not _LIMIT_ERROR_PATTERN.search(str(error)):
                 raise
@@ -131,6 +137,7 @@ class ExternalEtcdStore:
         self._id = stored_id
         await self.transact({}, masters_entry | disk_entries)
         self._disk_entries = {key: value for key, value in disk_entries.items() if value}
+        self._override_path.unlink(missing_ok=True)
 
     async def _identify_disk(
         self,
@@ -146,14 +153,16 @@ class ExternalEtcdStore:
         for old_address, disks in disks_by_address.items() if not (is_listed and known_disks) else ():
             if old_address not in master_addresses and disks and disks[-1].is_continued_by(disk):
                 known_disks, deletions = disks, {_DISK_PREFIX + old_address: None}
-        if disk and not (is_listed or deletions) and known_disks:
+        is_confirmed = self._override_path.exists()
+        if disk and known_disks and not (is_listed or deletions or is_confirmed):
             raise UnavailableError(f"the other masters no longer list {address}; stop this one if it was replaced")
         is_first, is_last = (bool(known_disks) and known_disks[index].is_continued_by(disk) for index in (0, -1))
-        if self._id is None or not (disk is None or is_last):
+        is_upgraded = disk is None and (disks_by_address.get(address) == [] or not disks_by_address)
+        if self._id is None or not (is_last or is_upgraded or is_confirmed):
             if len(master_addresses) == 1 and self._id is not None and any(disks_by_address.values()):
                 raise InvalidRequestError(
                     f"{self._id_path.parent} is not the disk that this sole master has last used, or is an old copy. "
-                    f"Use that disk, or delete {self._disk_id_path.name} to give up its later results"
+                    f"Use that disk, or create the file {self._override_path} to give up its later results"
                 )
             # Once as many masters have had a disk as there are, a new address is that of a moved one.
             is_complete = len(disks_by_address) >= len(master_addresses)
@@ -200,5 +209,5 @@ class ExternalEtcdStore:
                     raise UnavailableError(
                         f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
                         f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
-                        f"{self._id_path.name} from the third, and delete {self._disk_id_path.name}: {error}"
+                        f"{self._id_path.name} from the third, and create the file {self._override_path}: {error}"
                     ) from error

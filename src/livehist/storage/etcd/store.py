@@ -130,12 +130,14 @@ class EtcdStore:
             max_count = self._page_limits.get(prefix, _MAX_PAGE_KEY_COUNT)
             key_count = min(fitting_count, _MAX_PAGE_GROWTH * key_count, max_count)
 
-    async def transact(self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> bool:
+    async def transact(
+        self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None], timeout: float | None = None
+    ) -> bool:
         request = {
             "compare": [_encode_condition(key.encode(), value) for key, value in conditions.items()],
             "success": [_encode_write(key.encode(), value) for key, value in writes.items()],
         }
-        response = await self._call_any_member("kv/txn", request, is_idempotent=False)
+        response = await self._call_any_member("kv/txn", request, is_idempotent=False, timeout=timeout)
         return bool(response.get("succeeded"))
 
     async def get_version(self) -> str:
@@ -147,7 +149,9 @@ class EtcdStore:
         for gateway in self._gateways:
             await gateway.close()
 
-    async def _call_any_member(self, method: str, request: object, *, is_idempotent: bool) -> Any:
+    async def _call_any_member(
+        self, method: str, request: object, *, is_idempotent: bool, timeout: float | None = None
+    ) -> Any:
         """A transaction that may have taken effect is not repeated: the repetition could wrongly report a failure."""
         first_index, member_count = self._active_index, len(self._gateways)
         failures = []
@@ -156,7 +160,7 @@ class EtcdStore:
             try:
                 if is_idempotent and index != 0:
                     return await self._read_from_fallback(index, method, request)
-                return await self._gateways[index].call(method, request)
+                return await self._gateways[index].call(method, request, timeout=timeout)
             except UnavailableError as error:
                 failures.append(str(error))
                 self._deactivate_member(index)

@@ -1,0 +1,11 @@
+# Tests of etcd failed on an overloaded machine
+
+- **Found by:** a model that ran about seven etcd clusters on three cores, and another that tested the operator's tools.
+- **Symptom:** With 6 and 12 test processes on two cores, one and three of about 70 tests failed. A master of an external
+  etcd once did not start for two minutes.
+- **Cause:** The tests of the store's interface make each call once, and a call times out after 1 s so that a failover
+  is quick. The master's check of etcd's limits sends 20,000 comparisons. Each timeout doubled the next one, but the
+  small request before the repetition halved it again.
+- **Fix:** That check has its own timeout of 60 s. The tests that need no failover extend the timeouts of calls, commits
+  and elections. The tests of faults keep theirs.
+- **Test:** `tests/cluster/test_etcd.py` and `tests/cluster/test_external_etcd.py`, with 12 processes on two cores.
