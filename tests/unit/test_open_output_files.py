@@ -1,6 +1,7 @@
 """Files that an analysis leaves open in its `output_directory`."""
 
 import gzip
+import os
 
 import numpy as np
 import pytest
@@ -40,4 +41,15 @@ def test_file_that_stays_open_is_refused(tmp_path):
             print(*events.id.tolist(), file=self.file)
 
     with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.gz open for writing"):
+        run_analysis(Writer(), tmp_path)
+
+
+def test_open_file_that_was_deleted_is_refused(tmp_path):
+    class Writer:
+        def __call__(self, events):
+            self.file = open("out/part.txt", "w")  # noqa: SIM115
+            os.unlink("out/part.txt")  # As the executor does after a call that it discards.
+            print(*events.id.tolist(), file=self.file)
+
+    with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.txt open for writing"):
         run_analysis(Writer(), tmp_path)

@@ -7,13 +7,12 @@ import functools
 import gc
 import io
 import os
+import stat
 from collections.abc import Container, Iterable, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import awkward as ak
-import psutil
 from msgspec.structs import replace
 from pyroaring import BitMap
 
@@ -70,9 +69,16 @@ def _check_stored_names(rows: Rows, table: Table, columns: ChunkColumns) -> None
 
 
 def _list_writable_files(directory: Path) -> dict[int, str]:
-    """Return the path of each file under `directory` that this process has open for writing, by descriptor."""
-    files, root = psutil.Process().open_files(), directory.resolve()
-    return {file.fd: file.path for file in files if file.mode != "r" and Path(file.path).is_relative_to(root)}
+    """Return the path of each file under `directory` that this process has open for writing, by descriptor.
+
+    That includes deleted ones, since the files of a discarded call are deleted.
+    """
+    paths, root = {}, directory.resolve()
+    for link in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # It has been closed since the listing.
+            if (path := link.readlink()).is_relative_to(root) and link.lstat().st_mode & stat.S_IWUSR:
+                paths[int(link.name)] = str(path).removesuffix(" (deleted)")
+    return paths
 
 
 def _flush_streams(descriptors: Container[int]) -> None:
@@ -103,7 +109,7 @@ def _build_table(rows: Rows, columns: ChunkColumns) -> Table:
 def copy_table(columns: ChunkColumns, rows: Rows) -> Table | None:
     """Return a table that shares no buffer with `rows`. Without rows, or after an error, `store_outputs` builds it."""
     if len(rows.records):
-        with suppress(OutputError):
+        with contextlib.suppress(OutputError):
             table = _build_table(rows, columns)
             layouts = copy.deepcopy({name: column.layout.materialize() for name, column in table.columns.items()})
             return table._replace(columns={name: ak.Array(layout) for name, layout in layouts.items()})
