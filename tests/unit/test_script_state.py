@@ -74,10 +74,13 @@ def test_seed_of_a_global_generator_selects_the_streams(project, statement):
     assert len({*first, *second}) == 8
 
 
-def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(project):
-    source = """
+@pytest.mark.parametrize(
+    "statement", ["random.Random(1).seed(2)", "random.seed(1); random.seed(); numpy.random.seed()"]
+)
+def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(project, statement):
+    source = f"""
         import numpy, random
-        random.Random(1).seed(2)
+        {statement}
         result = run_query(lambda _: [numpy.random.random(), random.random()])
     """
     assert run_script(project, source) == run_script(project, source)

@@ -31,6 +31,7 @@ class Setting(NamedTuple):
     name: str
     is_call: bool = False
     is_statement: bool = False  # A call whose result is discarded.
+    has_arguments: bool = True  # Known only for a statement.
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -46,9 +47,11 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
             scope = scope or name
         case ast.Call(func=ast.Name(id="setattr"), args=[_, attribute, _]):
             yield Setting(scope, "", f".{attribute.value!s}" if isinstance(attribute, ast.Constant) else ANY_ATTRIBUTE)
-        case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee)):
+        case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee) as call):
             owner, _, name = ast.unparse(callee).rpartition(".")
-            yield Setting(scope, owner, name, is_call=True, is_statement=True)
+            yield Setting(
+                scope, owner, name, is_call=True, is_statement=True, has_arguments=bool(call.args or call.keywords)
+            )
         case ast.Call(func=ast.Name() | ast.Attribute() as callee):
             owner, _, name = ast.unparse(callee).rpartition(".")
             yield Setting(scope, owner, name, is_call=True)
@@ -139,6 +142,9 @@ class ScriptCalls:
         for code, namespace in self.code.items():
             values += _list_named_values(code, namespace, lambda _: True)
         return any(value is function for value in values for function in functions)
+
+    def has_call_without_arguments(self, name: str) -> bool:
+        return any(setting.name == name and not setting.has_arguments for setting in self.settings)
 
     def list_explicit_names(self, strings: Container[str]) -> list[str]:
         """Return those of `strings` that the script assigns, directly or through a setter.

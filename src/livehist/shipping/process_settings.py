@@ -89,6 +89,8 @@ def apply_call_settings(literal: str) -> Iterator[None]:
 
 def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     """Return a digest of the state of each global generator that the script seeds. Another is random in every run."""
+    if calls.has_call_without_arguments("seed"):  # It takes entropy from the operating system.
+        return {}
     states: dict[str, Any] = {}
     if calls.has_call(random, "seed"):
         states["random"] = random.getstate()
