@@ -5,7 +5,7 @@
   queries that vanished with the mount. With further sites it did so too, although those were ignored as foreign.
 - **Cause:** Only sub-masters stored the cluster ID, and a leader served as soon as one of them was attached.
 - **Fix:** Workers store the ID too. A sub-master ignores a worker with another one, and names it to the leader. While
-  any foreign node reports, a leader serves only if it has both a query or data set and a worker of its own.
+  any foreign node reports, a leader serves only if it has both a query or data set and [more workers of its own](bug-head_node_without_disk_serves_as_new_cluster.md).
 - **Rejected:** An empty sub-master could adopt the ID of its first worker. One stray worker would then take a whole
   site away from a healthy cluster.
 - **Cost:** An intended new start needs `cluster-id.json` deleted on the workers too. Each worker writes that file once

@@ -17,7 +17,7 @@ def test_request_waits_for_the_first_report_and_is_refused_if_that_is_foreign(mo
         assert not sites.accept_report(Report("site", "", "", 1, 0.0, "", 0, cluster_id="theirs"), "ours")
         await waiter
         with pytest.raises(UnavailableError, match="site site belongs to cluster theirs"):
-            sites.check_absence()
+            sites.check_minority(0)
 
     monkeypatch.setattr("livehist.master.foreign_sites.SILENCE_TIMEOUT_SECONDS", 600.0)
     asyncio.run(check_sites())

@@ -1,6 +1,7 @@
 """`run_local` replaces a skim while another process does, or while the user interrupts it."""
 
 import fcntl
+from pathlib import Path
 from unittest.mock import Mock
 
 import numpy as np
@@ -41,3 +42,15 @@ def test_interruption_after_the_first_deletion_leaves_the_new_version(tmp_path, 
     with pytest.raises(KeyboardInterrupt):
         write_skim(tmp_path, 5)
     assert read_rows(list(tmp_path.glob("skim/*.root"))).id.tolist() == list(range(5))
+
+
+def test_lock_file_of_another_user_stops_no_run(tmp_path, monkeypatch):
+    def open_path(path, *arguments, **options):
+        if path.name == derived.LOCK_FILE_NAME:
+            raise PermissionError(path)
+        return original_open(path, *arguments, **options)
+
+    original_open = Path.open
+    monkeypatch.setattr(Path, "open", open_path)
+    write_skim(tmp_path, 10)
+    assert len(read_rows(list(tmp_path.glob("skim/*.root")))) == 10

@@ -34,15 +34,17 @@ def test_foreign_worker_is_ignored_and_reported_until_it_has_no_id():
     async def check_worker():
         site, sites = SiteIdentity(IdentityFile()), ForeignSites()
         assert not site.accept_report(build_report("worker", cluster_id="theirs"))
-        assert take_report(site).foreign_worker is None
-        send_directive(site, "first")
-        assert not site.accept_report(build_report("worker", cluster_id="theirs"))
+        assert not site.accept_report(build_report("own", cluster_id="ours"))
         assert sites.accept_report(take_report(site), "ours")
         with pytest.raises(UnavailableError, match="worker worker belongs to cluster theirs"):
-            sites.check_absence()
+            sites.check_minority(own_worker_count=1)
+        sites.check_minority(own_worker_count=2)
+        send_directive(site, "first")
+        assert site.accept_report(build_report("own", cluster_id="ours"))
+        assert not site.accept_report(build_report("worker", cluster_id="theirs"))
         assert site.accept_report(build_report("worker"))
         assert sites.accept_report(take_report(site), "ours")
-        sites.check_absence()
+        sites.check_minority(own_worker_count=0)
 
     asyncio.run(check_worker())
 

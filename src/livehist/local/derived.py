@@ -101,7 +101,7 @@ def _check_skipped_inputs(
 ) -> None:
     """Raise if a data set beside `directories` would keep the earlier rows of one of several inputs."""
     paths = sorted(directories[0].parent.glob(f"*/{LOCAL_MANIFEST_NAME}")) if len(sources_by_input) > 1 else []
-    manifests = {path.parent: _read_manifest(path.parent) for path in paths}
+    manifests = {path.parent: _read_manifest(path.parent) for path in paths if os.access(path, os.R_OK)}
     earlier_ids = {manifests[directory].query_id for directory in directories if directory in manifests} - {""}
     names_by_input = {name: _list_source_names(sources) for name, sources in sources_by_input.items()}
     for directory, manifest in manifests.items():

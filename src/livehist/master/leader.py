@@ -194,8 +194,8 @@ class Leader:
         is_empty = not (self._table.queries or self.catalog.list_entries())
         if is_empty and isinstance(message, Mutation):
             await self._foreign_sites.wait_for_first_worker()
-        if is_empty or not any(site.capacity.slots_by_worker for site in self._machine.children.values()):
-            self._foreign_sites.check_absence()
+        worker_count = sum(len(site.capacity.slots_by_worker) for site in self._machine.children.values())
+        self._foreign_sites.check_minority(0 if is_empty else worker_count)
 
     def _get_committer(self, job_id: str) -> Committer:
         return self._runner.committers[self._machine.jobs[job_id].spec.query_id]

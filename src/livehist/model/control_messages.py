@@ -139,7 +139,7 @@ class Report(Message):
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
     `cluster_id` is that of the first directive that the child ever got. A parent with another one ignores it.
     `term_token` is that of the last directive, also from before a restart. A sub-master adds the `worker_term_tokens`
-    that no leader has checked, and the name and cluster ID of one `foreign_worker`.
+    that no leader has checked, and the cluster IDs of the `ignored_workers`, by name.
     """
 
     name: str
@@ -160,7 +160,7 @@ class Report(Message):
     cluster_id: str = ""
     term_token: str = ""
     worker_term_tokens: list[str] = []
-    foreign_worker: tuple[str, str] | None = None
+    ignored_workers: dict[str, str] = {}
 
 
 class Assignment(Struct, array_like=True):

@@ -1,6 +1,5 @@
 """Compares the workers' identities with the sub-master's, whose disk may be as empty or as old as the master's."""
 
-import logging
 import math
 
 from cachetools import TTLCache
@@ -11,8 +10,6 @@ from livehist.tasks import TaskSet, get_time
 
 MAX_FOREIGN_WORKER_COUNT = 1000
 FOREIGN_WORKER_TIMEOUT_SECONDS = 10.0  # An ignored worker tries the other sub-masters in turn.
-
-logger = logging.getLogger(__name__)
 
 
 class SiteIdentity:
@@ -28,16 +25,12 @@ class SiteIdentity:
 
     def accept_report(self, report: Report) -> bool:
         """Return whether the worker belongs to the sub-master's cluster, or to no cluster yet."""
-        cluster_id = self._file.identity.cluster_id
-        if cluster_id.startswith(report.cluster_id):
+        if self._file.identity.cluster_id.startswith(report.cluster_id):
             self._foreign_ids_by_worker.pop(report.name, None)
             if report.term_token not in self._checked_tokens:
                 self._sequences_by_unchecked_token.setdefault(report.term_token, math.inf)
             return True
-        if not report.cluster_id.startswith(cluster_id):  # Otherwise the next directive decides.
-            if report.name not in self._foreign_ids_by_worker:
-                logger.error("worker %s belongs to cluster %s, not to %s", report.name, report.cluster_id, cluster_id)
-            self._foreign_ids_by_worker[report.name] = report.cluster_id
+        self._foreign_ids_by_worker[report.name] = report.cluster_id  # Also before this node has an ID.
         return False
 
     def adopt_directive(self, directive: Directive, tasks: TaskSet) -> None:
@@ -53,7 +46,7 @@ class SiteIdentity:
         """`report` goes to the masters."""
         report.cluster_id, report.term_token = self._file.identity.cluster_id, self._file.identity.term_token
         report.worker_term_tokens = list(self._sequences_by_unchecked_token)
-        report.foreign_worker = next(iter(self._foreign_ids_by_worker.items()), None)
+        report.ignored_workers = dict(self._foreign_ids_by_worker)
         for token, sequence in self._sequences_by_unchecked_token.items():
             self._sequences_by_unchecked_token[token] = min(sequence, report.sequence)
 
