@@ -44,3 +44,23 @@ def test_later_changes_do_not_reach_a_ranking(count):
     ranking = livehist.TopK({"weight": weights}, "weight", count)
     weights *= 2
     assert ranking.value.weight.tolist() == ranking.keys.tolist() == [3, 2, 1][:count]
+
+
+def test_later_assignment_does_not_reach_a_column():
+    column = livehist.Column(records := ak.Array({"weight": [1.0]}))
+    records["weight"] = 2.0
+    assert column.value.weight.tolist() == [1]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_assignment_to_the_records_of_a_snapshot_is_stored(tmp_path, is_replaced):
+    def write_skim(events):
+        snapshot = livehist.Snapshot(events, "skim")
+        if is_replaced:
+            snapshot.records = ak.Array({"x": [5, 5]})
+        else:
+            snapshot.records["x"] = 5
+        return snapshot
+
+    livehist.run_local(write_skim, write_events(tmp_path / "a.root", [1, 2]), derived_directory=tmp_path)
+    assert [uproot.open(path)["Events"].arrays().x.tolist() for path in tmp_path.glob("skim/*.root")] == [[5, 5]]

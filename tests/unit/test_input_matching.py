@@ -1,5 +1,6 @@
 """Friends and entry lists match the files of a query exactly, or are refused."""
 
+import itertools
 import time
 
 import awkward as ak
@@ -57,14 +58,14 @@ def test_refusal_for_datasets_that_share_files_names_a_filter_that_works():
     assert [file.name for file in select_entries({"low": [A, B]}, selections)["low"]] == ["a"]
 
 
-@pytest.mark.parametrize("dataset", ["skim", "user_a/skim"])
-@pytest.mark.parametrize("sources", [("skim", "user_a/skim"), ("user_a/skim", "skim")])
+@pytest.mark.parametrize("dataset", ["skim", "user_a/skim", "user_a::skim"])
+@pytest.mark.parametrize("sources", list(itertools.permutations(["skim", "user_a/skim", "user_a::skim"], 2)))
 def test_friend_of_a_skim_is_the_newest_under_either_spelling(dataset, sources):
     versions = [
         FriendVersion("f", source, [replace(A, name=name, alignment=(A.content_key, 0))], name)
         for source, name in zip(sources, ("new", "old"), strict=True)
     ]
-    (file,) = ComputedFriend("f", versions, "user_a").attach_parts(dataset, [A], {"a": 10})
+    (file,) = ComputedFriend("f", versions, {dataset: "user_a"}).attach_parts(dataset, [A], {"a": 10})
     assert file.friends[0].file.name == "new"
 
 

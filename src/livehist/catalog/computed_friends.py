@@ -1,5 +1,6 @@
 """Chooses among the stored versions of a `Friend`, and aligns its files with those of a query."""
 
+import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -43,11 +44,11 @@ class FriendVersion:
 
 
 class ComputedFriend(NamedTuple):
-    """What `Friend` outputs with `name` have written for `owner`. The newest of `versions` is first."""
+    """What `Friend` outputs with `name` have written. The newest of `versions` is first."""
 
     name: str
     versions: list[FriendVersion]
-    owner: str = ""
+    owner_by_dataset: Mapping[str, str] = {}  # Of the query's data sets.
 
     def attach_parts(self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]) -> list[FileRecord]:
         """Return the `files` of `dataset`, each with the parts for the entries before its item of `stop_by_name`."""
@@ -74,9 +75,9 @@ class ComputedFriend(NamedTuple):
                 version.find_parts(self.name, file, stop_by_name.get(file.name, 0)) is not None for file in files
             )
 
-        prefix = f"{self.owner}/"  # The owner can name a skim with or without it.
+        prefix = re.compile(f"^{re.escape(self.owner_by_dataset.get(dataset, ''))}(/|::)")  # See `names`.
         for index, own in enumerate(self.versions):
-            is_alias = own.source.removeprefix(prefix) == dataset.removeprefix(prefix)
+            is_alias = prefix.sub("", own.source) == prefix.sub("", dataset)
             if is_alias and dataset not in _UNNAMED_DATASETS and (own.source == dataset or covers_files(own)):
                 for newer in self.versions[:index] if any(stop_by_name.values()) else ():
                     if newer.row_count > own.row_count and covers_files(newer):

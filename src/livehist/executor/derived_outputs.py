@@ -180,7 +180,7 @@ class DerivedOutputs:
         tree = target, rows.encoding.tree
         # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
         if len(records) or self._chunk.has_moments or not self._chunk.stop or tree not in _written_trees:
-            table = rows.table or _build_table(rows, columns)
+            table = rows.get_table() or _build_table(rows, columns)
             if rows.kind == "friend":
                 _check_stored_names(rows, table, columns)
             self._store_table(target, rows.encoding, table)

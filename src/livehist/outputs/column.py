@@ -1,5 +1,6 @@
 """The marker for per-event output arrays."""
 
+import copy
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,6 +15,10 @@ class Column:
     """
 
     value: Any
+
+    def __post_init__(self) -> None:
+        if hasattr(self.value, "layout"):  # A later assignment to a field of the caller's array must not apply.
+            object.__setattr__(self, "value", copy.copy(self.value))
 
     def __len__(self) -> int:
         return len(self.value)

@@ -30,7 +30,7 @@ def _convert_records(records: Any) -> Any:
 
 @contextmanager
 def capture_tables(copy_table: Callable[["Rows"], Any]) -> Iterator[None]:
-    """Give each new `Rows` of any thread its `table` at once, since the analysis may change its arrays later."""
+    """Give each new `Rows` of any thread its table at once, since the analysis may change its arrays later."""
     _table_copiers.append(copy_table)
     try:
         yield
@@ -54,7 +54,11 @@ class Rows:
         self.records = _convert_records(records)
         self.encoding = encoding
         self.replace = replace
-        self.table: Any = _table_copiers[-1](self) if _table_copiers else None
+        self._table, self._layout = _table_copiers[-1](self) if _table_copiers else None, self.records.layout
+
+    def get_table(self) -> Any:
+        """Return what `capture_tables` has copied, or None if the analysis has since assigned to `records`."""
+        return self._table if self.records.layout is self._layout else None
 
 
 class Snapshot(Rows):

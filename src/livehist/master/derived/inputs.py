@@ -47,7 +47,7 @@ class InputResolver:
             resources.callback(self._open_inputs.pop, resources)
             if request.friends or request.entries_digest is not None or request.boundaries_digest is not None:
                 files_by_dataset = await self._select_files(datasets, request, artifacts)
-                friends = [await self._load_friend(*item) for item in versions_by_friend.items()]
+                friends = [await self._load_friend(*item, datasets) for item in versions_by_friend.items()]
                 origin_by_file = await self._index_versions(friend_versions)
                 for index, info in enumerate(datasets):
                     manifest = Manifest(
@@ -83,7 +83,7 @@ class InputResolver:
             )
         return sorted(versions, key=lambda info: -info.registered_at)
 
-    async def _load_friend(self, name: str, infos: list[DatasetInfo]) -> ComputedFriend:
+    async def _load_friend(self, name: str, infos: list[DatasetInfo], datasets: list[DatasetInfo]) -> ComputedFriend:
         versions = []
         for info in infos:
             assert info.origin is not None
@@ -91,7 +91,7 @@ class InputResolver:
             versions.append(
                 await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files, info.origin.query_id)
             )
-        return ComputedFriend(name, versions, infos[0].owner)
+        return ComputedFriend(name, versions, {info.name: info.owner for info in datasets})
 
     async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:
         """Return the origin of each file of `versions`, by its name."""
