@@ -71,3 +71,11 @@ def test_optional_columns_keep_their_missing_values(events_path):
 
     hard_pt = [[None, None], [], [70.0, 60.0, None], [80.0]]
     assert run_processor(read_columns, "livehist-derived/skim/*", chunk_size=3) == expected | {"hard": hard_pt}
+
+
+def test_unused_list_of_other_sizes_does_not_affect_its_collection(tmp_path):
+    columns = {name: [1, 2, 3, 4] for name in ("run", "luminosityBlock", "event")}
+    columns |= {"nJet": list(map(len, JET_PT)), "Jet_bIdx": [[0], [], [], []]}
+    columns |= {f"Jet_{field}": JET_PT for field in ("pt", "eta", "phi", "mass")}
+    ak.to_parquet(ak.Array(columns), path := tmp_path / "events.parquet")
+    assert run_processor(lambda events: events.Jet.pt.tolist(), path) == JET_PT

@@ -45,7 +45,7 @@ _MIN_LAZY_FIELD_COUNT = 50  # Larger records, such as HLT, are built one field a
 class _AppliedSchema(NamedTuple):
     schema: Any
     form_by_field: dict[str, ak.forms.Form]
-    size_source_by_branch: dict[str, str]  # See `_map_size_sources`.
+    size_sources_by_branch: dict[str, list[str]]  # See `_map_size_sources`.
 
 
 def _remove_option_types(form: dict[str, Any]) -> dict[str, Any]:
@@ -140,15 +140,18 @@ def _iter_size_sources(form: Mapping[str, Any], columns: ChunkColumns, source: s
         yield from _iter_size_sources(content, columns, source)
 
 
-def _map_size_sources(form: Mapping[str, Any], columns: ChunkColumns) -> dict[str, str]:
-    """Also compare a counter that no branch declares with a list of its file, since `ak.num` reads only the counter."""
-    schema, source_by_branch = columns.file_schema, dict(_iter_size_sources(form, columns))
-    counters = set(find_counters(schema, schema.names).values()) if source_by_branch else set()
-    return source_by_branch | {
-        source: name
-        for name, source in reversed(source_by_branch.items())
-        if name in schema and source in schema and source not in counters
-    }
+def _map_size_sources(form: Mapping[str, Any], columns: ChunkColumns) -> dict[str, list[str]]:
+    """Return the branches of which one must have a branch's list sizes.
+
+    `ak.num` reads only a counter, so one that no branch declares must fit a list of its collection in the same file.
+    """
+    schema, pairs = columns.file_schema, dict(_iter_size_sources(form, columns)).items()
+    counters = set(find_counters(schema, schema.names).values()) if pairs else set()
+    sources_by_branch = {name: [source] for name, source in pairs}
+    for name, source in pairs:
+        if name in schema and source in schema and source not in counters:
+            sources_by_branch.setdefault(source, []).append(name)
+    return sources_by_branch
 
 
 def _get_list_sizes(column: ak.Array) -> ak.Array:
@@ -204,10 +207,12 @@ def _apply_shared_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSc
 class _ColumnMapping(BaseSourceMapping):
     """Evaluates coffea's form keys, such as "nMuon,!load,!counts2offsets", on a chunk's columns."""
 
-    def __init__(self, columns: ChunkColumns, access_log: list[Any], size_source_by_branch: Mapping[str, str]) -> None:
+    def __init__(
+        self, columns: ChunkColumns, access_log: list[Any], size_sources_by_branch: Mapping[str, list[str]]
+    ) -> None:
         super().__init__(None, columns.start, columns.stop, cache={}, access_log=access_log, virtual=True)
         self._columns = columns
-        self._size_source_by_branch = size_source_by_branch
+        self._size_sources_by_branch = size_sources_by_branch
 
     @classmethod
     def _extract_base_form(cls, source: ChunkColumns) -> dict[str, Any]:
@@ -221,10 +226,10 @@ class _ColumnMapping(BaseSourceMapping):
 
     def extract_column(self, columnhandle: str, start: int, stop: int, allow_missing: bool, **_: Any) -> ak.Array:
         column = self._read_column(columnhandle)
-        source = self._size_source_by_branch.get(columnhandle)
-        if source and ak.any(_get_list_sizes(column) != _get_list_sizes(self._read_column(source))):
+        sources = self._size_sources_by_branch.get(columnhandle)
+        if sources and all(ak.any(_get_list_sizes(column) != _get_list_sizes(self._read_column(s))) for s in sources):
             raise InvalidRequestError(
-                f"the schema puts {columnhandle!r} in one collection with {source!r}, but their list sizes differ "
+                f"the schema puts {columnhandle!r} in one collection with {sources[0]!r}, but their list sizes differ "
                 f"in {self._columns.file.name} or its friends; write the field that was added under another name"
             )
         return column
