@@ -8,7 +8,8 @@
   `has_only_replicas`; a glob then also gets its registered matches. A first version accepted any root that had exactly the
   matches of the listed roots, until a second model noted that it may have further ones.
 - **Still open:** A URL among the `sites` of a `LocalCluster`, which cannot carry the declaration, is still accepted on that
-  condition, with a warning. The script's control requires this glob to succeed, and 188a457 documents it.
+  condition by a registration, with a warning; a query on the glob is refused. The script's control requires that
+  registration to succeed, and 188a457 documents it.
 - **Why no rule can do better there:** The control's server answers only requests for a named file. With and without a
   further file, it answers alike unless the name is guessed. So a rule either refuses both, and fails the control, or
   accepts both. Refusing both takes the removal of `"inferred"` in `deploy/local_plan.py`.

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import subprocess
 
 import numpy as np
 import pytest
@@ -53,3 +54,12 @@ def test_open_file_that_was_deleted_is_refused(tmp_path):
 
     with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.txt open for writing"):
         run_analysis(Writer(), tmp_path)
+
+
+def test_file_that_a_subprocess_still_writes_is_refused(tmp_path):
+    def start_writer(events):
+        with open("out/part.txt", "w") as file:
+            subprocess.Popen(["sleep", "60"], stdout=file)
+
+    with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.txt open for writing"):
+        run_analysis(start_writer, tmp_path)

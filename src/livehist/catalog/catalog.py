@@ -566,7 +566,7 @@ class Catalog:
         async with self._manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._blob_bytes_by_user.pop(user, None)
-        return Reply(Datasets([info], sorted(scan.unlisted_roots)), [await run_gil_bound(encode, resolution)])
+        return Reply(Datasets([info]), [await run_gil_bound(encode, resolution)])
 
     async def _check_files(self, payload: Buffer, user: str, scan: ClusterScan) -> CheckedFiles:
         patterns = await run_gil_bound(_decode_patterns, payload)

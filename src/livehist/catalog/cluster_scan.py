@@ -102,11 +102,11 @@ def _match_names(globs: Mapping[int, str], names: Collection[str]) -> set[tuple[
     return {(index, name) for index, pattern in globs.items() for name in names if matches_name(pattern, name)}
 
 
-def _check_mirror(root: str, globs: Mapping[int, str], listings: Mapping[str, Listing]) -> None:
-    """Refuse `globs` unless the unlisted `root` may be a mirror, and has exactly the matches of the listed roots."""
+def _check_mirror(root: str, globs: Mapping[int, str], listings: Mapping[str, Listing], may_be_mirror: bool) -> None:
+    """Refuse `globs` unless the unlisted `root` `may_be_mirror`, and has exactly the matches of the listed roots."""
     listed_matches = set(_list_matches({name: item for name, item in listings.items() if item.supports_globs}))
     indexes = {index for index, _ in listed_matches.symmetric_difference(listings[root].matches)}
-    indexes = indexes if listings[root].has_only_replicas == "inferred" else set(globs)
+    indexes = indexes if may_be_mirror else set(globs)
     raise_problems(
         [
             f"pattern {globs[index]!r} may have further matches under storage root {root}, since HTTP has no directory "
@@ -136,6 +136,7 @@ class ClusterScan:
         self._site_by_root: dict[str, str] = {}
         self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
         self._max_index_bytes = 0
+        self._accepts_mirrors = True  # See `StorageRoot.has_only_replicas`.
         self.user = ""  # Empty for a background scan.
         self.described_count = 0
         self.total_count = 0
@@ -168,6 +169,7 @@ class ClusterScan:
         self, patterns: Sequence[FilePattern], known_roots: Collection[str], url_cache: UrlCache, skips_unreadable: bool
     ) -> tuple[list[FileRecord], Resolution]:
         """Like `find_files`, for one query. That needs only the replicas that `patterns` themselves match."""
+        self._accepts_mirrors = False
         listings = await self._match_named_files(patterns) or await self._match_under_all_roots(patterns, known_roots)
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         raise_problems([] if skips_unreadable else problems)
@@ -324,7 +326,8 @@ class ClusterScan:
             matches |= await run_gil_bound(_match_names, wildcard_globs, names)
         await self._add_matches(listings, [(index, glob.escape(name)) for index, name in sorted(matches)], [root])
         if wildcard_globs and listings[root].has_only_replicas is not True:
-            await run_gil_bound(_check_mirror, root, wildcard_globs, listings)
+            may_be_mirror = self._accepts_mirrors and listings[root].has_only_replicas == "inferred"
+            await run_gil_bound(_check_mirror, root, wildcard_globs, listings, may_be_mirror)
             self.unlisted_roots.add(root)
 
     async def _add_outside_matches(self, patterns: list[str], listings: dict[str, Listing], roots: list[str]) -> None:

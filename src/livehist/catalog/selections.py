@@ -73,7 +73,8 @@ def _refuse_moved_files(dataset: str, unmatched_files: list[FileRecord], omitted
             raise InvalidRequestError(
                 f"entries names {item.file} of data set {item.dataset!r}, but the query has that file in {dataset!r}, "
                 f"where entries does not name it. If {dataset!r} has gained the file, give that data set a new name; "
-                f"if both always had it, pass [item for item in entries if item.dataset == {dataset!r}]"
+                "if both always had it, query both, or pass ranges, which do not detect a changed file: "
+                f"[item for item in entries if item.dataset == {dataset!r}]"
             )
 
 

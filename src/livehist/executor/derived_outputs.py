@@ -37,6 +37,7 @@ from livehist.model.entries import encode_entries, list_entries
 from livehist.outputs.derived import EntryList, Rows
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes.mapping import prefix_error
+from livehist.system.descendants import list_descendants
 
 _VISITED_CLASSES = (Rows, EntryList, dict)
 
@@ -68,13 +69,13 @@ def _check_stored_names(rows: Rows, table: Table, columns: ChunkColumns) -> None
         )
 
 
-def _list_writable_files(directory: Path) -> dict[int, str]:
-    """Return the path of each file under `directory` that this process has open for writing, by descriptor.
+def _list_writable_files(directory: Path, pid: int) -> dict[int, str]:
+    """Return the path of each file under `directory` that the process `pid` has open for writing, by descriptor.
 
     That includes deleted ones, since the files of a discarded call are deleted.
     """
     paths, root = {}, directory.resolve()
-    for link in Path("/proc/self/fd").iterdir():
+    for link in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):  # It has been closed since the listing.
             if (path := link.readlink()).is_relative_to(root) and link.lstat().st_mode & stat.S_IWUSR:
                 paths[int(link.name)] = str(path).removesuffix(" (deleted)")
@@ -91,14 +92,18 @@ def _flush_streams(descriptors: Container[int]) -> None:
 
 def _close_abandoned_files(directory: Path) -> None:
     """Refuse a file that stays open, since its writer may still have a buffer or a footer to write."""
-    if not (paths := _list_writable_files(directory)):
-        return
-    _flush_streams(paths)  # The collector may close a descriptor before it flushes the buffers above it.
-    gc.collect()
-    for path in _list_writable_files(directory).values():
+    if paths := _list_writable_files(directory, os.getpid()):
+        _flush_streams(paths)  # The collector may close a descriptor before it flushes the buffers above it.
+        gc.collect()
+    open_paths = list(_list_writable_files(directory, os.getpid()).values()) if paths else []
+    for pid in list_descendants(os.getpid()):
+        with contextlib.suppress(OSError):  # It has ended, or is untraceable.
+            open_paths += _list_writable_files(directory, pid).values()
+    for path in open_paths:
         raise AnalysisRefusedError(
             f"it left {os.path.relpath(path, directory.resolve().parent)} open for writing, so the file could be "
-            "incomplete. Each call must close the files in its output_directory, for example with a `with` block."
+            "incomplete. Each call must close the files in its output_directory, for example with a `with` block, "
+            "and wait for the processes that write them."
         )
 
 
