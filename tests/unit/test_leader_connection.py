@@ -188,3 +188,19 @@ def test_scan_is_repeated_when_the_leader_has_lost_it(masters, client):
     assert client.verify_dataset("dy", report_progress=lambda *counts: progress.append(counts)) == ["changed"]
     assert [request_type for _, request_type in masters.requests] == [VerifyDataset, AwaitScan] * 2
     assert progress == [(1, 4), (3, 4)]
+
+
+def test_call_leaves_a_master_that_cannot_forward_it_for_one_that_can(masters):
+    def call(address, message, payload=(), *, timeout):
+        if address == "c:1":
+            raise UnavailableError("no route to host")
+        if isinstance(message, GetLeader):
+            can_relay = address == "b:1" and "c:1" in message.unreachable_addresses
+            return Response(Leader("c:1" if address == "b:1" else None, ADDRESSES, can_relay), b"")
+        if address == "a:1":  # It is cut off from the other masters.
+            raise NotLeaderError(address)
+        return Response(Datasets([]), b"")
+
+    masters.call = call
+    with Client(ClientSettings("livehist://a:1", "token"), reconnect_timeout=30) as client:
+        assert client.list_datasets() == []

@@ -63,6 +63,7 @@ class LeaderConnection:
         self._reconnect_timeout = reconnect_timeout
         self._probes: dict[str, tuple[float, Future[None]]] = {}
         self._unreachable_addresses: set[str] = set()
+        self._failed_address: str | None = None  # That of the last call, if it has failed.
         self._lock = threading.Lock()
         self._pid = os.getpid()
         self._has_answer = False
@@ -110,6 +111,7 @@ class LeaderConnection:
             call = self._caller.start_call(address, message, payload, timeout=timeout)
             try:
                 response = self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+                self._failed_address = None
                 if unsent_mutation is not None and isinstance(response.message, MissingArtifacts):
                     unsent_mutation.min_sequence = None  # Its only copy had no effect.
                 return response
@@ -118,7 +120,7 @@ class LeaderConnection:
                     raise
                 self._sequence_expiry = -math.inf  # The only copy was refused, so it may get a current number.
             except UnavailableError as error:
-                now, unsent_mutation = time.monotonic(), None
+                now, unsent_mutation, self._failed_address = time.monotonic(), None, address
                 first_error_at = min(first_error_at, now)
                 if isinstance(error, DiskFullError) and now - first_error_at >= DISK_FULL_TIMEOUT:
                     raise
@@ -188,7 +190,7 @@ class LeaderConnection:
             # A follower may still name a lost leader, so only the first answer is followed without confirmation.
             if answer.address is not None and (answer.address == address or not self._has_answer):
                 self._leader = answer.address
-            if answer.can_relay and self._leader in self._unreachable_addresses:
+            if answer.can_relay and self._leader in (self._failed_address, *self._unreachable_addresses):
                 self._leader = address
             self._has_answer = True
             self._addresses = list(dict.fromkeys([*self._addresses, *answer.master_addresses]))
