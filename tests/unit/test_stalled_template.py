@@ -1,6 +1,7 @@
 """A template that stops answering delays no chunk for good."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
@@ -8,7 +9,8 @@ import psutil
 import pytest
 
 from livehist.executor.protocol import ReapExecutor
-from tests.unit.pool_fixtures import start_node, wait_until_exited
+from livehist.worker.executors import pool
+from tests.unit.pool_fixtures import Node, start_node, wait_until_exited
 
 
 def test_run_returns_its_chunks_if_no_executor_starts_within_the_timeout(tmp_path, monkeypatch):
@@ -36,3 +38,16 @@ def test_silent_template_is_replaced(tmp_path, monkeypatch):
         wait_until_exited(template_pid)
         results = (node.run_analysis(lambda events: {os.getppid()}, job_id=str(index)) for index in range(5))
         assert next(result for result in results if result.partial).partial.outputs.to_user() != {template_pid}
+
+
+def test_transfer_of_the_code_does_not_count_towards_the_start_timeout(tmp_path, monkeypatch):
+    async def fetch_artifacts(node, digests):
+        events.append("transfer")
+        return {digest: node.artifacts[digest] for digest in digests}
+
+    events = []
+    monkeypatch.setattr(Node, "fetch_artifacts", fetch_artifacts)
+    monkeypatch.setattr(pool, "limit_running_time", lambda _: events.append("timeout") or contextlib.nullcontext())
+    with start_node(tmp_path) as node:
+        assert node.compute_outputs(len) == 40
+    assert events == ["transfer", "timeout"]

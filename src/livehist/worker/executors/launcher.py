@@ -78,6 +78,9 @@ class ExecutorLauncher:
         self._assigned = [item for item in self._assigned if not item.is_killed or item.measure_memory()]
         return self._assigned
 
+    async def fetch_code(self, key: CodeKey) -> None:
+        await self._code_store.get_directory(key)
+
     async def prepare_template(self, key: CodeKey) -> None:
         """Start what `start_executor` forks from. Only this call repeats a failed build."""
         self.environments.forget_failure(environment := _get_environment_key(key))

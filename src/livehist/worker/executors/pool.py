@@ -286,7 +286,9 @@ class ExecutorPool:
                 return await files.complete_result(result)
 
     async def _acquire_executor(self, job: Job) -> ExecutorProcess:
-        """The start continues after a timeout, for a later run. An installation has its own limit."""
+        """The start continues after a timeout, for a later run. Transfers and installations have their own limits."""
+        if job.id not in self._idle.list_job_ids():
+            await self._launcher.fetch_code((job.user, job.code))
         timeout = math.inf if job.code.requirements else max(job.options.chunk_timeout, MIN_START_TIMEOUT_SECONDS)
         with suppress(TimeoutError):
             async with limit_running_time(timeout):
