@@ -17,7 +17,7 @@ from livehist.model.message import Done
 from livehist.model.node_messages import PeerState
 from livehist.model.queries import Code, QueryInfo, QueryOptions, Status
 from livehist.outputs.partial import Partial
-from livehist.tasks import run_with_background
+from livehist.tasks import get_time, run_with_background
 from livehist.transport.interface import Response
 from tests.unit.storage_fakes import run_with_virtual_clock
 
@@ -135,3 +135,16 @@ async def test_request_for_the_final_view_is_not_answered_with_that_of_a_resumed
         await asyncio.sleep(0.1)
         query.state, query.total = replace(query.state, info=replace(info, status=Status.QUEUED, sequence=1)), Partial()
     assert (await reply).message == Done()
+
+
+@run_with_virtual_clock
+async def test_master_that_differs_from_one_peer_waits_for_the_other_before_its_term():
+    async def call(address, message, timeout):
+        if address == "m2" and get_time() < start_time + 5:
+            raise UnavailableError("the master is starting")
+        return Response(PeerState([], {"vector": "1"}), b"")
+
+    start_time = get_time()
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"vector": "2"})
+    with pytest.raises(VersionMismatchError, match="vector"):
+        await Peers(settings, SimpleNamespace(call=call)).check_own_profile()

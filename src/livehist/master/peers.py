@@ -18,6 +18,7 @@ POLL_TIMEOUT_SECONDS = 1.0
 MAX_REPORT_AGE_SECONDS = 1.5
 ISOLATION_TIMEOUT_SECONDS = 5.0
 MAX_RESIGNATION_COUNT = 4  # In favor of a master that is never elected.
+PROFILE_TIMEOUT_SECONDS = 15.0
 MIN_PEER_TIMEOUT_SECONDS, MAX_PEER_TIMEOUT_SECONDS = 10.0, 160.0
 
 
@@ -31,6 +32,7 @@ class Peers:
         self._resigned_terms: list[int] = []  # Those since `_connected_term` that ended for lack of a site.
         self._connected_term = 0  # The last term of any master in which no site reached only other masters.
         self._has_matching_peer = False  # Whether another master has reported this one's profile.
+        self._has_differing_peer = False
         self._peer_timeout = MIN_PEER_TIMEOUT_SECONDS
 
     def record_report(self, site: str) -> None:
@@ -51,14 +53,19 @@ class Peers:
 
     async def check_own_profile(self) -> None:
         """Run before a term. Only a restart changes a profile, so a failover does not wait for the old leader here."""
-        if not self._has_matching_peer:
-            await self._compare_profiles()
+        deadline = get_time() + PROFILE_TIMEOUT_SECONDS
+        while not (self._has_matching_peer or await self._compare_profiles()):
+            # A master that is still starting decides which of two profiles is the updated one.
+            if self._has_matching_peer or not self._has_differing_peer or get_time() >= deadline:
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _compare_profiles(self) -> bool:
         """Raise `VersionMismatchError` if all other masters share another profile. Return whether all have answered."""
         states = await self._fetch_peer_states()
         profiles = [state.profile for state in states if state]
         self._has_matching_peer |= self._settings.profile in profiles
+        self._has_differing_peer |= any(profile != self._settings.profile for profile in profiles)
         if profiles and profiles.count(profiles[0]) == len(states):
             check_profile(self._settings.profile, profiles[0], "every other master")
         return len(profiles) == len(states)
