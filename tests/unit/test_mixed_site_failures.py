@@ -3,6 +3,7 @@
 import pytest
 
 from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
+from livehist.master.startup_errors import StartupErrors
 from livehist.model.control_messages import JobEvents
 from livehist.model.queries import FailureKind, Status
 from tests.unit.test_failed_readers import TIMEOUT_SECONDS, ScriptedCluster
@@ -26,3 +27,11 @@ def test_recovered_site_is_asked_for_a_url_before_it_is_called_missing():
     cluster.job.availability.set_startable("a", True)
     cluster.run_until(MIN_LOG_TIMEOUT_SECONDS, lambda site, _: "saved" if site == "b" else FailureKind.READ)
     assert (cluster.ends, cluster.attempts[-1][1]) == ([], "b")
+
+
+def test_site_that_still_counts_as_a_reader_gets_chunks_while_another_fails():
+    errors, sites = StartupErrors(), ["a", "b", "c"]
+    errors.update_errors({"a": None, "b": "no space", "c": None}, TIMEOUT_SECONDS, now=0.0)
+    errors.update_errors({"a": None, "b": None, "c": "no space"}, TIMEOUT_SECONDS, now=10.0)
+    assert errors.list_usable_sites(sites, unstartable_sites={"b", "c"}) == ["a"]
+    assert errors.list_usable_sites(sites, unstartable_sites={"c"}) == ["a", "b"]

@@ -270,7 +270,7 @@ class MasterMachine(Parent[ClusterJob]):
             build_candidate(
                 self.children[name], local_by_site[name], readable, now, job.deliveries.estimate_delay(name)
             )
-            for name in job.startup_errors.list_usable_sites(local_by_site)
+            for name in job.startup_errors.list_usable_sites(local_by_site, job.availability.unstartable_sites)
         ]
         for site in sites:
             site.excluded = job.availability.excluded_by_site[site.name]

@@ -33,9 +33,13 @@ class StartupErrors:
         if now - self._failing_since >= max(timeout, MIN_TIMEOUT_SECONDS):
             self._final_sites |= self._current_sites - previous_sites
 
-    def list_usable_sites(self, sites: Collection[str]) -> list[str]:
-        """A site that fails passes its chunks to those that have not, since two sites could otherwise alternate."""
-        if self._current_sites and (untried := [site for site in sites if site not in self._failed_sites]):
+    def list_usable_sites(self, sites: Collection[str], unstartable_sites: Collection[str]) -> list[str]:
+        """A site that fails passes its chunks to those that have not, since two sites could otherwise alternate.
+
+        A site outside `unstartable_sites` counts as a reader, for whose attempt a failed chunk may be waiting.
+        """
+        avoided_sites = self._current_sites | self._failed_sites.intersection(unstartable_sites)
+        if self._current_sites and (untried := [site for site in sites if site not in avoided_sites]):
             return untried
         return [site for site in sites if site not in self._final_sites | self._current_sites]
 
