@@ -6,6 +6,6 @@
 - **Fix:** Workers that have not failed go first in every round. A site gave up before it had tried all only after 120 s,
   since a chunk of 20 s that exceeds its user's share would otherwise fail after 3 hours on 600 workers.
 - **Second fix:** That bound still failed queries that an untried worker could run. A site now has no error until all its
-  workers have failed. After 60 s, the untried ones get duplicates of one chunk, as many at once as have failed.
-- **Cost:** A query that no worker can start makes one attempt on each. Those duplicates ignore `speculation=False`.
+  workers have failed. After 60 s of failures, the untried ones get duplicates of one chunk, as many at once as have failed.
+- **Cost:** A query that no worker can start makes one attempt on each. With `speculation=False` it makes them one at a time.
 - **Test:** `test_chunk_reaches_the_only_worker_that_can_start_it`, `test_slow_attempts_reach_every_worker_in_logarithmic_time`

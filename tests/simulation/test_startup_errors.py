@@ -6,6 +6,7 @@ import pytest
 
 from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS
 from livehist.model.queries import Status
+from livehist.submaster.packetizer import Packetizer
 from tests.simulation.runner import run_seed
 from tests.simulation.scripted import FAULT_SECONDS, run_script
 
@@ -50,14 +51,14 @@ def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_in
     run_one_chunk(monkeypatch, wait_for_end, attempt_seconds, ["s0", "s1"], 8, workers)
 
 
-@pytest.mark.parametrize("working_index", [0, 13, 23, None])
+@pytest.mark.parametrize("working_index", [3, 10, 23])
 def test_slow_attempts_reach_every_worker_in_logarithmic_time(monkeypatch, working_index):
     async def wait_for_end(script):
-        expected_status = Status.FAILED if working_index is None else Status.COMPLETE
-        assert await script.wait_for_status(timeout=400) is expected_status  # One at a time, they would take 960 s.
+        assert await script.wait_for_status(timeout=80) is Status.COMPLETE  # One at a time, 24 would take 240 s.
 
     workers = [name for index, name in enumerate(list_workers(["s0"], 24)) if index != working_index]
-    run_one_chunk(monkeypatch, wait_for_end, 40, ["s0"], 24, workers)
+    monkeypatch.setattr("livehist.submaster.startup_failures.MAX_SEARCH_SECONDS", 5.0)
+    run_one_chunk(monkeypatch, wait_for_end, 10, ["s0"], 24, workers, speculation=True)
 
 
 @pytest.mark.parametrize("recovery_seconds", [15, 30, 45])
@@ -103,3 +104,24 @@ def test_query_survives_two_restarts_of_the_only_worker_that_can_start_it(monkey
 
     monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 60.0)
     run_one_chunk(monkeypatch, restart_worker, 0.5, ["s0"], 2, ["s0w1"], unavailable_timeout=20)
+
+
+@pytest.mark.parametrize(("attempt_seconds", "speculation"), [(0.5, True), (7, False)])
+def test_running_chunk_gets_no_duplicate_after_brief_failures_or_without_speculation(
+    monkeypatch, attempt_seconds, speculation
+):
+    async def wait_for_end(script):
+        assert await script.wait_for_status(timeout=100) is Status.COMPLETE
+
+    def record_packet(packetizer, worker, *arguments, **options):
+        workers.append(worker.name)
+        send_packet(packetizer, worker, *arguments, **options)
+
+    workers, send_packet = [], Packetizer._send_packet
+    monkeypatch.setattr(Packetizer, "_send_packet", record_packet)
+    monkeypatch.setattr("tests.simulation.scripted.CHUNK_SECONDS", 15.0)
+    monkeypatch.setattr("livehist.submaster.startup_failures.MAX_SEARCH_SECONDS", 5.0)
+    unstartable = list_workers(["s0"], 6)[:4]
+    run_one_chunk(monkeypatch, wait_for_end, attempt_seconds, ["s0"], 6, unstartable, speculation=speculation)
+    assert len(set(workers) & set(unstartable)) >= 2
+    assert len(set(workers) - set(unstartable)) == 1

@@ -151,9 +151,11 @@ class Packetizer(OutputCollector):
     def _duplicate_unstarted_chunk(self, job: SiteJob, now: float) -> None:
         """With one attempt at a time, a job with one chunk would need hours to fail at every worker."""
         failures, ledger = job.startup_failures, job.ledger
-        if failures.is_failing and (chunks := ledger.owned - ledger.claimed - ledger.received - job.returning):
+        if not (failures.is_failing and job.spec.options.speculation):
+            return
+        if chunks := ledger.owned - ledger.claimed - ledger.received - job.returning:
             workers = [name for name in self._list_active_workers() if self.children[name].is_responsive(now)]
-            for name in failures.select_parallel_workers(workers, job.list_busy_workers(), now):
+            for name in failures.select_parallel_workers(workers, job.list_busy_workers()):
                 self._send_packet(self.children[name], job, [chunks.min()], is_speculative=True)
 
     def _list_active_workers(self) -> list[str]:

@@ -11,7 +11,7 @@ SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again
 MIN_FAILURE_SECONDS = 3.0  # A job with one chunk spends this at each site in turn.
 MIN_ROUND_SECONDS = 10.0  # Unless all workers have failed.
 MIN_FAILED_WORKER_COUNT = 3
-MAX_SEARCH_SECONDS = 60.0  # After this long, the workers that have not been tried get duplicates.
+MAX_SEARCH_SECONDS = 60.0  # After failures for this long, the workers that have not been tried get duplicates.
 
 
 class _Failure(NamedTuple):
@@ -58,9 +58,9 @@ class StartupFailures:
             workers = self._list_untried(workers) or [name for name in workers if name not in self._round] or workers
         return [name for name in workers if not self._is_in_backoff(name, now)]
 
-    def select_parallel_workers(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> list[str]:
+    def select_parallel_workers(self, workers: Collection[str], busy_workers: Collection[str]) -> list[str]:
         """Return those of `workers` that should try a duplicate. The number of concurrent attempts doubles."""
-        if now - self._failing_since < MAX_SEARCH_SECONDS:
+        if self._failed_at - self._failing_since < MAX_SEARCH_SECONDS:
             return []
         untried = self._list_untried(workers)
         idle_workers = [name for name in untried if name not in busy_workers]
