@@ -34,7 +34,8 @@ class Follower:
 
     async def handle_request(self, message, token):
         request = Request(message, b"", await self.server.authenticate_user(token))
-        return (await self.server.handle_request(request)).message
+        reply = await self.server.handle_request(request)
+        return (await reply.deferred if reply.deferred else reply).message
 
 
 @pytest.mark.parametrize("unreachable_addresses", [[], ["leader:1"]])

@@ -13,7 +13,7 @@ from livehist.transport.interface import Network, Reply, Request
 
 PERMIT_SECONDS = 60.0  # The client then tries the leader again.
 MAX_PERMIT_COUNT = 10_000
-CALL_TIMEOUT_SECONDS = 3600.0  # The client applies its own timeout.
+CALL_TIMEOUT_SECONDS = 600.0  # It replaces the client's timeout, which would double for a slow request.
 LEADER_CHECK_SECONDS = 0.2
 
 

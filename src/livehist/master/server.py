@@ -119,7 +119,7 @@ class MasterServer:
         if isinstance(request.message, client_messages.GetLeader):
             return Reply(self._describe_leader(request.message, request.user))
         if isinstance(request.user, RelayedUser):
-            return await self._relay.forward_request(request, request.user.token)
+            return Reply(deferred=asyncio.create_task(self._relay.forward_request(request, request.user.token)))
         if isinstance(relayed := request.message, RelayedRequest) and request.user is None:
             request = Request(
                 decode(relayed.message, Message), request.payload, await self._verify_token(relayed.token)

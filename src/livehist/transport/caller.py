@@ -13,7 +13,7 @@ from livehist.transport import frames
 from livehist.transport.bulk import split_records
 from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
-from livehist.transport.frames import Accepted, Envelope, Failure, Stripe
+from livehist.transport.frames import Accepted, Envelope, Failure, Stripe, Trailer
 from livehist.transport.interface import OutgoingMessage, Response
 from livehist.transport.pool import ConnectionPool
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_round_trip_seconds
@@ -107,7 +107,9 @@ async def _exchange(
     """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
     await connection.send_envelope(message, payload, timeout, stripe)
     connection.stream.set_keepalive(is_busy=True)
-    match await connection.receive_frame(timeout):
+    while isinstance(frame := await connection.receive_frame(timeout), Trailer):  # The reply is deferred.
+        pass
+    match frame:
         case Envelope() as envelope:
             response_payload = await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)
             return Response(
@@ -119,7 +121,7 @@ async def _exchange(
             return failure
         case Accepted():
             return None
-        case frame:
+        case _:
             raise ProtocolError(f"expected a response, received {type(frame).__name__}")
 
 

@@ -29,11 +29,14 @@ class Reply(NamedTuple):
     """What a handler returns. The caller receives the concatenation of `payload`.
 
     If `is_urgent`, the payload is sent at the event loop's CPU priority, so that further requests cannot starve it.
+    With `deferred`, the caller gets that task's outcome instead, and does not time out meanwhile. The task is
+    cancelled if the caller disconnects.
     """
 
     message: OutgoingMessage = Done()
     payload: Sequence[Buffer] = ()
     is_urgent: bool = False
+    deferred: "asyncio.Task[Reply] | None" = None
 
 
 class Response(NamedTuple):

@@ -23,10 +23,16 @@ from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Message
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
-from livehist.transport.connection import Connection, allocate_payload, check_payload_size, create_transfer_threads
+from livehist.transport.connection import (
+    TRAILER_INTERVAL_SECONDS,
+    Connection,
+    allocate_payload,
+    check_payload_size,
+    create_transfer_threads,
+)
 from livehist.transport.credentials import Credentials
-from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe
-from livehist.transport.interface import Handler, Request
+from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe, Trailer
+from livehist.transport.interface import Handler, Reply, Request
 from livehist.transport.stream import Stream
 
 logger = logging.getLogger(__name__)
@@ -246,6 +252,8 @@ class Listener:
         """Run the handler to its end, even if the caller disconnects meanwhile."""
         try:
             reply = await self._handler.handle_request(Request(codec.decode(message, Message), payload, user))
+            if reply.deferred is not None:
+                reply = await _wait_for_reply(connection, reply.deferred)
             check_payload_size(count_bytes(reply.payload), frames.MAX_PAYLOAD_BYTES)
         except Exception as error:
             await _send_error(connection, error, closes_connection=False)
@@ -253,6 +261,17 @@ class Listener:
             if reply.is_urgent:
                 connection = Connection(connection.stream, self._urgent_threads)
             await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
+
+
+async def _wait_for_reply(connection: Connection, reply: asyncio.Task[Reply]) -> Reply:
+    try:
+        while not (await asyncio.wait([reply], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+            await connection.send_frame(Trailer(None), TRANSFER_TIMEOUT_SECONDS)
+    except OSError as error:
+        raise UnavailableError(f"the caller has disconnected: {error}") from error
+    finally:
+        reply.cancel()
+    return reply.result()
 
 
 async def _send_error(connection: Connection, error: Exception, *, closes_connection: bool) -> None:
