@@ -43,7 +43,10 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | A master that is upgraded on a full disk | [Fixed](bug-master_upgraded_on_full_disk_deletes_no_blob.md). |
 | NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |
-| A removed master that still runs | `cluster init` refuses to remove a member. Not tried for a sole master that was moved. |
+| etcd 3.6 and 3.7 | No build was available: Debian has up to 3.5.30, and conda-forge 3.4.16. Their options and log format still follow their source only. |
+| A drain returns although a full master cannot store the new manifest | Not a loss: the copies exist, and audits find them by their names. A drain waits if the old manifest names no remaining copy. |
+| A flipped bit in `cluster-id.json` | Fixed: it made the node foreign. Version 2 has a checksum (`tests/unit/test_site_identity.py`). |
+| A removed master that still runs | `cluster init` refuses to remove a member. A sole master was copied to another host while its original ran on. The copy served every data set that it knew, and kept the files of the others. The original had no site, so its queries did not start and its deletion removed no file; it cannot know of its successor. With an external etcd it [is fenced](bug-moved_external_etcd_master_skips_disk_check.md). |
 | Workers do not store the cluster ID | [Fixed](bug-empty_master_and_submaster_serve_as_new_cluster.md). Reading that code also showed [a loss after a restore](bug-restored_master_and_submaster_delete_later_skim.md). |
 
 The tests of the retention clock and of evicted requests were run against seven mutations of those fixes. One survived: an

@@ -16,6 +16,8 @@
 | From before 188a457 | Its names do not reproduce its type key | It has records with fields that are valid only in their chunk, and nothing marks those. |
 
   In the first three rows, a part is still kept if a new one has the same column names.
+- **Limit:** If no chunk after the upgrade shows one of the first three defects, the saved files are published as 188a457
+  would have published them.
 - **Rejected:** Writing the remaining parts in the old layout keeps the bugs that the upgrade fixes. Failing the query
   would make the user recompute every chunk.
 - **Cost:** The chunks of those files run again, once. Their other outputs are not counted again.

@@ -198,6 +198,34 @@ def test_master_without_its_disk_needs_both_peers_at_the_upgrade(tmp_path, tls):
         assert uvloop.run(upgrade_masters()) == [0, 2, 2]
 
 
+def test_sole_master_can_become_three_at_the_upgrade(tmp_path, tls):
+    async def upgrade_masters():
+        async with open_store(tls, "first", tmp_path / "a", ["a:1"]) as (_, etcd):
+            await etcd.transact({}, {"first/election/leader": b"", "first/cluster/v1/disks/a:1": None})
+        (tmp_path / "a-disk").unlink()
+        return [await count_probes(tls, ["a:1", "b:1", "c:1"], f"{name}:1", tmp_path / name) for name in "abc"]
+
+    with run_etcd(tmp_path, tls):
+        assert uvloop.run(upgrade_masters()) == [0, 0, 0]
+
+
+def test_waiting_master_starts_once_the_operator_accepts_its_disk(tmp_path, tls):
+    async def accept_disk(_):
+        shutil.copy(tmp_path / "a", tmp_path / "empty")
+        (tmp_path / "disk-is-current").touch()
+        raise UnavailableError("the peer waits too")
+
+    async def start_masters():
+        for name in "abc":
+            await count_probes(tls, addresses, f"{name}:1", tmp_path / name)
+        async with asyncio.timeout(120), open_store(tls, "first", tmp_path / "empty", addresses, "b:1", accept_disk):
+            assert not (tmp_path / "disk-is-current").exists()
+
+    addresses = ["a:1", "b:1", "c:1"]
+    with run_etcd(tmp_path, tls):
+        uvloop.run(start_masters())
+
+
 def test_sole_master_commits_nothing_once_a_copy_of_its_disk_has_started_elsewhere(tmp_path, tls):
     async def move_master():
         (tmp_path / "old").mkdir()

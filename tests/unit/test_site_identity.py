@@ -1,10 +1,11 @@
 """A sub-master whose disk is as empty or as old as the master's, and workers that know better."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
-from livehist.control.cluster_identity import IdentityFile
+from livehist.control.cluster_identity import ClusterIdentity, IdentityFile
 from livehist.errors import UnavailableError
 from livehist.master.foreign_sites import ForeignSites
 from livehist.model.control_messages import Directive, Report
@@ -63,3 +64,17 @@ def test_worker_keeps_an_unknown_token_until_a_leader_has_saved_its_check():
         assert (get_worker_token(site), take_report(site).worker_term_tokens) == ("restored", [])
 
     asyncio.run(check_tokens())
+
+
+def test_identity_file_of_either_version_is_read_unless_it_is_corrupt(tmp_path):
+    async def write_file():
+        writes, directive = [], Directive("", "", 1, "", 0, 0.0, cluster_id="ours", term_token="second")
+        IdentityFile(tmp_path).adopt_directive(directive, SimpleNamespace(spawn=writes.append))
+        await writes[0]
+
+    (path := tmp_path / "cluster-id.json").write_text('{"format_version":1,"cluster_id":"ours","term_token":"first"}')
+    assert IdentityFile(tmp_path).identity == ClusterIdentity("ours", "first")
+    asyncio.run(write_file())
+    assert IdentityFile(tmp_path).identity == ClusterIdentity("ours", "second")
+    path.write_text(path.read_text().replace("ours", "ourr"))
+    assert IdentityFile(tmp_path).identity == ClusterIdentity()

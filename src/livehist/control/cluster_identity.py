@@ -8,10 +8,11 @@ import msgspec
 
 from livehist.model.codec import check_format_version
 from livehist.model.control_messages import CLUSTER_ID_FILE_NAME, Directive
+from livehist.system.checksum import compute_checksum
 from livehist.system.durable_files import write_private_file
 from livehist.tasks import TaskSet
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 has no `checksum`.
 
 logger = logging.getLogger(__name__)
 
@@ -19,7 +20,6 @@ logger = logging.getLogger(__name__)
 class ClusterIdentity(msgspec.Struct, frozen=True):
     """The defaults are those of a node that has never attached."""
 
-    format_version: int = FORMAT_VERSION
     cluster_id: str = ""
     term_token: str = ""
 
@@ -29,6 +29,15 @@ class ClusterIdentity(msgspec.Struct, frozen=True):
         return ClusterIdentity(
             cluster_id=cluster_id if is_extension else self.cluster_id, term_token=term_token or self.term_token
         )
+
+
+class _IdentityRecord(ClusterIdentity, frozen=True):
+    format_version: int = FORMAT_VERSION
+    checksum: int | None = None
+
+
+def _hash_identity(identity: ClusterIdentity) -> int:
+    return compute_checksum([f"{identity.cluster_id} {identity.term_token}".encode()])
 
 
 class IdentityFile:
@@ -49,18 +58,23 @@ class IdentityFile:
         """A node with a full disk must still work, and tries again in the next term."""
         try:
             async with self._write_lock:
-                await asyncio.to_thread(write_private_file, path, msgspec.json.encode(self.identity))
+                identity = self.identity
+                record = _IdentityRecord(identity.cluster_id, identity.term_token, checksum=_hash_identity(identity))
+                await asyncio.to_thread(write_private_file, path, msgspec.json.encode(record))
         except OSError as error:
             logger.error("cannot write %s: %s", path, error)
 
 
 def _read_identity(path: Path) -> ClusterIdentity:
     try:
-        identity = msgspec.json.decode(path.read_bytes(), type=ClusterIdentity)
+        record = msgspec.json.decode(path.read_bytes(), type=_IdentityRecord)
+        if record.format_version == FORMAT_VERSION and record.checksum != _hash_identity(record):
+            raise ValueError("it does not match its checksum")
     except FileNotFoundError:
         return ClusterIdentity()
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, ValueError) as error:
         logger.warning("%s is corrupt, so this node adopts the ID of the next leader: %s", path, error)
         return ClusterIdentity()
-    check_format_version(path, identity.format_version, FORMAT_VERSION)
-    return identity
+    if record.format_version != 1:
+        check_format_version(path, record.format_version, FORMAT_VERSION)
+    return ClusterIdentity(record.cluster_id, record.term_token)

@@ -58,7 +58,7 @@ class ExternalEtcdStore:
         self._id_path = id_path
         self._disk_id_path = id_path.with_name(id_path.name + "-disk")
         self._override_path = id_path.with_name(CURRENT_DISK_FILE_NAME)
-        self._id = id_path.read_bytes() if id_path.exists() else None
+        self._id = self._read_id()
         self._disk_entries: dict[str, bytes] = {}
 
     async def open(
@@ -92,6 +92,9 @@ class ExternalEtcdStore:
     async def close(self) -> None:
         await self._store.close()
 
+    def _read_id(self) -> bytes | None:
+        return self._id_path.read_bytes() if self._id_path.exists() else None
+
     def _add_prefix(self, entries: Mapping[str, bytes | None]) -> dict[str, bytes | None]:
         return {self._prefix + key: value for key, value in entries.items()}
 
@@ -115,6 +118,7 @@ class ExternalEtcdStore:
         self, master_addresses: Sequence[str], address: str, probe_master: Callable[[str], Awaitable[object]]
     ) -> None:
         masters_entry = {_MASTERS_KEY: " ".join(master_addresses).encode()}
+        self._id = self._read_id()  # The operator may have copied it while this master waited.
         if self._id is None:
             await self.transact({}, {_ID_KEY: secrets.token_hex(16).encode(), **masters_entry})
         stored_id = await self.get(_ID_KEY)
@@ -188,7 +192,9 @@ class ExternalEtcdStore:
         """Return them by address. The masters of an earlier release have had disks without IDs."""
         has_served = bool(await self.get_prefix(_ELECTION_PREFIX))  # A master records its disk before it serves.
         if not (entries := await self.get_prefix(_DISK_PREFIX)) and has_served:
-            entries = {_DISK_PREFIX + address: b"" for address in master_addresses}
+            old_addresses = (await self.get(_MASTERS_KEY) or b"").decode().split()
+            is_growing = len(old_addresses) < len(master_addresses)
+            entries = {_DISK_PREFIX + item: b"" for item in master_addresses if item in old_addresses or not is_growing}
             await self.transact(dict.fromkeys(entries), entries)
         return {key.removeprefix(_DISK_PREFIX): list(map(_Disk.parse, value.split())) for key, value in entries.items()}
 
