@@ -6,7 +6,7 @@
 
 **Cause.** Digests came from the pickled state.
 
-**Fix.** They include the attributes if the user's class defines its pickling, or derives from `defaultdict`. The object is then sent as its
-class pickles it, so a missing attribute fails the query. A subclass of `defaultdict` keeps its attributes.
+**Fix.** They include the attributes that can be pickled, if the user's class defines `__getstate__`, and all of a subclass of
+`defaultdict`. Those are shipped with the object.
 
-**Test.** `test_change_that_no_pickle_holds_fails_the_query` and `test_change_is_shipped` in tests/unit/test_hidden_module_state.py.
+**Test.** `test_change_is_shipped` in tests/unit/test_hidden_module_state.py.

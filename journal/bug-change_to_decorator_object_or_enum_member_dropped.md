@@ -9,4 +9,4 @@
 **Fix.** Their attributes, and those of a cached function, are variables. The fields of a `jitclass` instance are compared, and a change is
 refused, since numba cannot pickle it.
 
-**Test.** `test_change_is_shipped` and `test_change_that_no_pickle_holds_fails_the_query` in tests/unit/test_hidden_module_state.py.
+**Test.** `test_change_is_shipped` and `test_change_to_an_instance_of_a_jitclass_is_refused` in tests/unit/test_hidden_module_state.py.

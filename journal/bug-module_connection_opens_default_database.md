@@ -6,6 +6,6 @@
 
 **Cause.** All connections had the same digest.
 
-**Fix.** It covers the size and the first 16 MiB of their files, so another database is refused.
+**Fix.** It covers the first 100,000 rows of their files, so another database is refused.
 
 **Test.** `test_connection_to_another_database_is_refused` in tests/unit/test_hidden_module_state.py.

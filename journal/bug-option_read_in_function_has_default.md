@@ -6,7 +6,9 @@
 
 **Cause.** Executors had no arguments.
 
-**Fix.** They get the client's after their imports, if the analysis's functions name `argv` or a parsing method. Values of options that are
-named like credentials are replaced. Refusing the read would have stopped notebooks, whose kernels have arguments too.
+**Fix.** If the script has arguments, a read by the user's code or its parser fails the query, except at the top level of a module that the
+client has imported. Notebooks and `livehist run` have none of their own. Sending them was tried first: it [leaked
+passwords](bug-unread_command_line_with_password_is_sent.md), and hiding those [changed other
+values](bug-argument_after_token_option_replaced.md).
 
-**Test.** `test_function_reads_the_arguments_of_the_script_except_credentials` in tests/unit/test_script_state.py.
+**Test.** `test_function_that_reads_the_arguments_of_the_script_is_refused` in tests/unit/test_script_state.py.

@@ -6,7 +6,7 @@
 
 **Cause.** The second import ran in a fork, which lacks the threads of polars' pool.
 
-**Fix.** If the fork uses no CPU time for 5 s, or crashes, a new interpreter repeats the import.
+**Fix.** If the fork only waits for locks for 5 s, or crashes, a new interpreter repeats the import.
 
 **Cost.** Each new version of such modules takes an interpreter's start and its imports.
 

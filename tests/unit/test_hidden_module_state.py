@@ -4,6 +4,7 @@ import contextlib
 import os
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -25,6 +26,13 @@ class Cut:
 @Cut
 def get_cut(): pass
 """
+TABLE = """
+class Table:
+    def __init__(self): self.cut, self.memo, self.handle, self.convert = 1, {}, None, lambda value: value
+    def __getstate__(self): return {}
+    def get_cut(self): return self.convert(self.cut)
+TABLE = Table()
+"""
 
 
 def load_changed_module(project, source, expression, change):
@@ -40,6 +48,10 @@ def load_changed_module(project, source, expression, change):
         (LOADER, "config.CUT", "config.CUT = 2"),
         (LOADER, "config.get_cut()", "config = load_config('configs/second.py')"),
         (DECORATOR, "get_cut()", "get_cut.cut = 2"),
+        (DECORATOR + "get_cut.memo = {}", "get_cut.memo.setdefault(len(events), 2)", "process([1])"),
+        (TABLE, "TABLE.get_cut()", "TABLE.cut = 2"),
+        (TABLE, "TABLE.get_cut() + 1", "TABLE.memo[1] = 1"),
+        (TABLE, "TABLE.get_cut() + 1", "TABLE.handle = (item for item in [])"),
         ("class Year(enum.Enum):\n A = 1\n def __init__(self, _): self.cut = 1", "Year.A.cut", "Year.A.cut = 2"),
         ("@functools.cache\ndef load(): pass\nload.cut = 1", "load.cut", "load.cut = 2"),
         ("class Table(collections.defaultdict): cut = 1\nTABLE = Table()", "TABLE.cut", "TABLE.cut = 2"),
@@ -52,22 +64,12 @@ def test_change_is_shipped(project, source, expression, change):
     assert project.compute_outputs(analysis, files=["configs"]) == [2] * 3
 
 
-@pytest.mark.parametrize(
-    ("source", "change"),
-    [
-        ("class Table:\n def __getstate__(self): return {}\nTABLE = Table(); TABLE.cut = 1", "TABLE.cut = 2"),
-        (
-            "import numba\n@numba.experimental.jitclass\nclass Table:\n cut: int\n def __init__(self): self.cut = 1\n"
-            "TABLE = Table()",
-            "TABLE.cut = 2",
-        ),
-    ],
-)
-def test_change_that_no_pickle_holds_fails_the_query(project, source, change):
-    analysis = load_changed_module(project, source, "TABLE.cut", "")
+def test_change_to_an_instance_of_a_jitclass_is_refused(project):
+    source = "import numba\n@numba.experimental.jitclass\nclass Table:\n cut: int\n def __init__(self): self.cut = 1\n"
+    analysis = load_changed_module(project, source + "TABLE = Table()", "TABLE.cut", "")
     assert project.compute_outputs(analysis) == [1] * 3
-    exec(change, analysis.__globals__)
-    with pytest.raises(LivehistError, match=r"TABLE|'cut'"):
+    analysis.__globals__["TABLE"].cut = 2
+    with pytest.raises(LivehistError, match="TABLE differs"):
         project.compute_outputs(analysis)
 
 
@@ -116,6 +118,15 @@ def test_import_that_does_not_survive_a_fork_is_repeated_in_a_new_interpreter(pr
     assert project.compute_outputs(analysis) == [4] * 3
 
 
+@pytest.mark.parametrize("statement", ["time.sleep(1)", "os.system('sleep 1')"])
+def test_import_that_waits_stays_in_the_fork(project, monkeypatch, statement):
+    if not os.path.exists("/proc/self/wchan"):
+        pytest.skip("the kernel does not tell what a thread waits for")
+    monkeypatch.setattr("livehist.shipping.child_call._IDLE_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.delattr("livehist.shipping.reference_import.call_in_interpreter")
+    assert project.compute_outputs(load_changed_module(project, f"import time\n{statement}", "1", "")) == [1] * 3
+
+
 def test_connection_to_another_database_is_refused(project):
     for scale in (1, 2):
         with contextlib.closing(sqlite3.connect(f"{scale}.db")) as connection:
@@ -126,6 +137,8 @@ def test_connection_to_another_database_is_refused(project):
     )
     analysis = load_changed_module(project, source, expression, "")
     assert project.compute_outputs(analysis, files=["1.db", "2.db"]) == [(1,)] * 3
+    with ThreadPoolExecutor() as pool:
+        assert pool.submit(project.compute_outputs, analysis, files=["1.db", "2.db"]).result() == [(1,)] * 3
     exec("DATABASE.close(); DATABASE = sqlite3.connect('2.db')", analysis.__globals__)
     with pytest.raises(LivehistError, match="DATABASE differs"):
         project.compute_outputs(analysis, files=["1.db", "2.db"])

@@ -1,5 +1,4 @@
 import asyncio
-import sys
 
 import awkward as ak
 import numba
@@ -82,10 +81,10 @@ def test_global_random_generators_are_seeded_per_chunk(project):
 def test_executor_has_the_numeric_profile(project):
     def analysis(events):
         target = np.lib.introspect.opt_func_info("cosh", "float32")["cosh"]["ff"]["current"]
-        return [sys.flags.hash_randomization, numba.config.NUMBA_NUM_THREADS, numba.config.CPU_NAME, target]
+        return [hash("a"), numba.config.NUMBA_NUM_THREADS, numba.config.CPU_NAME, target]
 
     *settings, numpy_target = project.compute_outputs(analysis, max_events=1)
-    assert settings == [0, 1, build_profile_environment()["NUMBA_CPU_NAME"]]
+    assert settings == [hash("a"), 1, build_profile_environment()["NUMBA_CPU_NAME"]]
     assert "X86_V4" not in numpy_target
 
 

@@ -26,18 +26,39 @@ def run_script(project, source, *arguments):
     return ast.literal_eval(output.splitlines()[-1])
 
 
-def test_function_reads_the_arguments_of_the_script_except_credentials(project):
+def test_function_that_reads_the_arguments_of_the_script_is_refused(project):
+    source = "import argparse\nparser = argparse.ArgumentParser()\nparser.add_argument('--cut', default=20, type=int)\n"
+    for name in ("imported", "unimported"):
+        project.write_file(f"{name}.py", source + "CUT = parser.parse_known_args()[0].cut")
     source = """
-        import argparse
-        def process(events):
-            parser = argparse.ArgumentParser()
-            parser.add_argument("--cut", default=20, type=int)
-            return [parser.parse_known_args()[0].cut, *sys.argv[3:]]
-        import importlib
-        result = run_query(process), run_query(lambda _: vars(importlib.import_module("sys"))["ARGV".lower()][1:])
+        import imported
+        def import_module(events):
+            import unimported
+            return unimported.CUT
+        analyses = [lambda _: imported.CUT * bool(sys.argv[0]), lambda _: 20 + ("--cut" in sys.argv), import_module]
+        result = [*map(run_query, analyses), run_query(lambda _: imported.parser.parse_args().cut)]
     """
-    outputs = run_script(project, source, "--cut", "50", "--token", "abc", "--password=abc")
-    assert outputs == ([50, "--token", "withheld", "--password=withheld"], [])
+    assert run_script(project, source) == [20] * 4
+    cut, *messages = run_script(project, source, "--cut", "50")
+    assert (cut, ["reads the command line" in text for text in messages]) == (50, [True] * 3)
+
+
+def test_ignored_warnings_stay_ignored_if_others_raise(project, capfd):
+    project.write_file("deprecated.py", "import warnings\nwarnings.warn('old')\nprint('importing')")
+    source = """
+        import numpy, warnings
+        class Harmless(UserWarning): pass
+        warnings.simplefilter("error")
+        warnings.simplefilter("ignore", Harmless)
+        warnings.simplefilter("ignore", numpy.exceptions.RankWarning)
+        def process(events):
+            import deprecated
+            warnings.warn("text", Harmless)
+            return len(numpy.polyfit([0, 1], [0, 1], 4))
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == 15
+    assert "imported again" not in capfd.readouterr().err
 
 
 def test_settings_of_numpy_decimal_and_warnings_apply_to_the_analysis(project):
@@ -67,10 +88,12 @@ def test_seed_of_a_global_generator_selects_the_streams(project, statement):
         result = []
         for seed in (1, 2, 1):
             {statement}
-            result.append(run_query(lambda _: [numpy.random.random(), random.random()], chunk_size=15))
+            for _ in range(2):
+                numpy.random.random(1000), random.random()
+                result.append(run_query(lambda _: [numpy.random.random(), random.random()], chunk_size=15))
     """
-    first, second, third = run_script(project, source)
-    assert first == third
+    first, repeated, second, _, third, _ = run_script(project, source)
+    assert first == repeated == third
     assert len({*first, *second}) == 8
 
 
@@ -95,10 +118,11 @@ def test_globals_are_found_by_a_computed_name_or_refused(project):
             run_query(lambda _: [cut() for name, cut in globals().items() if name.startswith("cut_")]),
             run_query(lambda _: 1 + globals().get("offset".upper(), 0)),
             run_query(lambda _: getattr(sys.modules[__name__], "OFFSET", 0)),
+            run_query(lambda _: [hasattr(sys.modules["__main__"], "__file__")]),
         ]
     """
-    scale, cuts, offset, attribute = run_script(project, source)
-    assert (scale, cuts) == (3, [7])
+    scale, cuts, offset, attribute, has_file = run_script(project, source)
+    assert (scale, cuts, has_file) == (3, [7], [True])
     assert "OFFSET" in offset
     assert "sys.modules" in attribute
 
@@ -119,7 +143,8 @@ def test_subclasses_that_the_script_defines_are_found_in_their_order(project):
 
 
 def test_assignment_to_a_package_in_a_module_that_only_the_script_imports_is_repeated(project):
-    project.write_file("common_setup.py", "import cachetools\ncachetools.SCALE = 3")
+    source = "import cachetools\nFILE = open('script.py')\ncachetools.SCALE, cachetools.plot = 3, lambda: FILE"
+    project.write_file("common_setup.py", source)
     source = "import cachetools, common_setup\nresult = run_query(lambda _: cachetools.SCALE)"
     assert run_script(project, source) == 3
 

@@ -4,11 +4,11 @@ import ast
 import gc
 import importlib.util
 import linecache
-import os
 import pickle
 import sys
+import warnings
 from collections.abc import Callable, Container, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
 from types import ModuleType
@@ -39,7 +39,7 @@ from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
-from livehist.shipping.process_settings import apply_call_settings
+from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 
@@ -85,7 +85,7 @@ class AnalysisLoader:
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
-        self._call_settings, self._arguments = environment.call_settings, list(map(os.fsdecode, environment.arguments))
+        self._call_settings, self._process_records = environment.call_settings, list[Record]()
         set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
@@ -101,7 +101,11 @@ class AnalysisLoader:
         """The loaded callable, with the client's settings for the duration of each call."""
 
         def call_analysis(events: Any) -> Any:
-            with apply_call_settings(self._call_settings):
+            unchanged_records = [record for record in self._process_records if not record.has_changed()]
+            with apply_call_settings(self._call_settings), ExitStack() as restorations:
+                for record in filter(lambda record: record.has_changed(), unchanged_records):  # No change of a chunk.
+                    restorations.callback(setattr, record, "saved", record.saved)
+                    record.saved = record.read_contents()
                 return self._analysis(events)
 
         return call_analysis if self._call_settings else self._analysis
@@ -191,10 +195,8 @@ class AnalysisLoader:
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
-        del sys.argv[1:]  # As in the client's second import, whose differences were shipped.
         with self.input_guard.tolerate_imports():
             self._import_check.import_modules()
-        sys.argv[1:] = self._arguments
         reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
@@ -205,7 +207,8 @@ class AnalysisLoader:
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
         self._function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])
-        self.snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
+        self._process_records = create_process_records()
+        self.snapshot.origins |= dict.fromkeys(self._process_records, Origin.MODULE)
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
@@ -263,7 +266,9 @@ class AnalysisLoader:
         snapshot = self.snapshot
         earlier_changes, random_state = snapshot.read_changes(), pickle.dumps(get_global_state())
         generator_count = len(snapshot.list_generators())
-        yield
+        # The client may have imported the module before it turned warnings into errors.
+        with warnings.catch_warnings(action="ignore") if raises_warnings(self._call_settings) else nullcontext():
+            yield
         for record, contents in snapshot.read_changes().items():
             if record not in earlier_changes:
                 record.saved = contents

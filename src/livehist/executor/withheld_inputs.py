@@ -18,6 +18,7 @@ from typing import Any, ClassVar, NoReturn
 
 from livehist.executor.environment import MACHINE_VARIABLE
 from livehist.executor.failures import AnalysisRefusedError
+from livehist.executor.withheld_arguments import WithheldArguments
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
@@ -25,10 +26,11 @@ from livehist.shipping.query_environment import QueryEnvironment
 
 _GUARD_MODULES = (
     __name__,
-    *(f"{__package__}.{name}" for name in ("import_hook", "input_patches", "working_directory")),
+    *(f"{__package__}.{name}" for name in ("import_hook", "input_patches", "withheld_arguments", "working_directory")),
 )
 # Modules that access the environment on behalf of their caller.
 _ACCESSOR_MODULES = frozenset({"collections", "os", "posixpath", "string"})
+_PARSER_PACKAGES = frozenset({"argparse", "click", "docopt", "getopt", "optparse", "typer"})
 
 
 def _get_module_name(frame: FrameType) -> str:
@@ -98,6 +100,8 @@ class WithheldInputGuard:
         self._client_packages = environment.installed_packages
         sys.meta_path.append(_MissingPackageFinder(self._check_missing_package))
         WithheldInputGuard.current = self
+        if environment.has_arguments:
+            sys.argv = WithheldArguments(sys.argv[0], self._check_arguments)
 
     @contextmanager
     def check_reads(self) -> Iterator[None]:
@@ -139,6 +143,15 @@ class WithheldInputGuard:
                     f"it looks for the package {name}, which only the client has. Submit with that package in "
                     f"requirements= or, if it is pure Python, with modules=[{name!r}]."
                 )
+
+    def _check_arguments(self, reader: FrameType) -> None:
+        is_parser = _get_module_name(reader).partition(".")[0] in _PARSER_PACKAGES
+        caller = _find_caller(_PARSER_PACKAGES | sys.stdlib_module_names) if is_parser else reader
+        if _is_user_frame(caller) and not self._tolerate_lookup():
+            self.refuse_analysis(
+                "it reads the command line, which is not sent. Parse it at the top level of the script, or of a "
+                "module that the script imports, and let the analysis use the result."
+            )
 
     def check_opened_path(self, path: Any) -> None:
         if (other_path := self.directory.find_ambiguous_path(path)) is None or _is_livehist_frame(_find_caller()):

@@ -24,6 +24,7 @@ from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.explicit_settings import ScriptCalls
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
+from livehist.shipping.generator_seeds import compute_generator_digests
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
@@ -31,9 +32,8 @@ from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges,
 from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
 from livehist.shipping.process_settings import (
-    compute_generator_digests,
     encode_call_settings,
-    list_arguments,
+    has_arguments,
     read_file_times,
 )
 from livehist.shipping.query_environment import (
@@ -92,12 +92,10 @@ def build_bundle(
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
         previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names, overrides)
-        add_library_settings(changes, collector.list_libraries())
-        module_names, parts = (
-            changes.expected_import.module_names,
-            list_reachable_objects([*changes.used_values.values()]),
-        )
+        module_names = changes.expected_import.module_names
+        parts = list_reachable_objects([*changes.used_values.values()])
         functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]
+        add_library_settings(changes, collector.list_libraries(), functions)
         subclasses = list_subclasses(functions, [*pickler.objects.values(), *parts], module_names)
         changes = changes._replace(subclasses=subclasses)
         has_new_values = (
@@ -149,7 +147,7 @@ def build_bundle(
         changes.set_orders,
         encode_call_settings(script_calls),
         compute_generator_digests(script_calls),
-        list_arguments(functions),
+        has_arguments(),
         read_file_times(paths, [*encoded_strings, *sources.values()]),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}

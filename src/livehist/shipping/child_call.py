@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from multiprocessing import Pipe
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import TypeVar
 
 import psutil
@@ -38,21 +39,29 @@ def _run_child(function: Callable[[], T], directory: str) -> T:
     return ThreadPoolExecutor(1).submit(function).result()
 
 
+def _may_be_deadlocked(pid: int) -> bool:
+    """Return False if a thread waits for a command, a timer, a file or the network. Only Linux tells."""
+    process, functions = psutil.Process(pid), {path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/wchan")}
+    may_wait_for_locks = functions == {"0"} or all("futex" in name for name in functions)  # "0" is running or hidden.
+    return may_wait_for_locks and process.status() == psutil.STATUS_SLEEPING and not process.children()
+
+
 def _wait_while_busy(receiver: Connection, pid: int, timeout_seconds: float) -> None:
-    deadline, cpu_seconds = time.monotonic() + timeout_seconds, 0.0
+    deadline, cpu_seconds, is_deadlocked = time.monotonic() + timeout_seconds, -1.0, False
     while not receiver.poll(min(_IDLE_TIMEOUT_SECONDS, timeout_seconds)):
         if time.monotonic() > deadline:
             raise TimeoutError
-        with suppress(psutil.Error):
+        with suppress(psutil.Error, OSError):
             previous_seconds, cpu_seconds = cpu_seconds, sum(psutil.Process(pid).cpu_times()[:2])
-            if cpu_seconds == previous_seconds:
-                raise ChildProcessError
+            is_deadlocked = cpu_seconds == previous_seconds and _may_be_deadlocked(pid)
+        if is_deadlocked:
+            raise ChildProcessError
 
 
 def call_in_child(function: Callable[[], T], directory: str, timeout_seconds: float) -> T:
     """Call `function` in a fork, which has the client's libraries loaded already. It may modify files in `directory`.
 
-    Raises `TimeoutError`; or `ChildProcessError` if `function` raises, crashes or stops using the processor, as when it
+    Raises `TimeoutError`; or `ChildProcessError` if `function` raises, crashes or is deadlocked, as when it
     waits for a thread that only the client has.
     """
     receiver, sender = Pipe(duplex=False)

@@ -1,7 +1,6 @@
 """The script's globals and classes that an analysis finds without naming them, and that a pickle therefore lacks."""
 
 import dis
-import itertools
 import sys
 from collections.abc import Collection, Iterable
 from types import FunctionType
@@ -26,9 +25,11 @@ def check_script_lookups(functions: Iterable[FunctionType]) -> None:
     """An executor's `__main__` is its own, so it has none of the script's globals."""
     for function in functions:
         codes = iter_code_objects(function.__code__) if "modules" in list_code_names(function.__code__) else ()
-        for first, second in (pair for code in codes for pair in itertools.pairwise(dis.get_instructions(code))):
+        instructions = [item for code in codes for item in dis.get_instructions(code)]
+        for first, second, _, use in zip(*(instructions[offset:] for offset in range(4)), strict=False):
             name = function.__globals__.get("__name__") if second.argval == "__name__" else second.argval
-            if first.argval == "modules" and name == "__main__":
+            is_special = type(use.argval) is str and use.argval in ("__file__", "__name__", "__package__", "__spec__")
+            if first.argval == "modules" and name == "__main__" and not is_special:
                 raise InvalidRequestError(
                     f"the analysis was refused: {function.__qualname__} takes the script from sys.modules, which "
                     "has another on the workers. Use a dict, or move the function and those globals to a module"

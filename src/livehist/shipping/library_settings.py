@@ -9,7 +9,7 @@ import threading
 from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from inspect import getattr_static
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,7 +19,7 @@ from livehist.shipping.explicit_settings import Setting, get_script_namespace, i
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
-from livehist.shipping.pickling import is_importable
+from livehist.shipping.pickling import is_importable, list_code_names
 
 MODIFYING_METHODS = frozenset(
     {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
@@ -190,11 +190,22 @@ def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> Conta
     return ContainerItems(dict(container) if isinstance(container, Mapping) else container, True)
 
 
-def add_library_settings(changes: ModuleChanges, libraries: Container[str]) -> None:
-    """Add the assignments to those of `libraries` that are not in the standard library."""
+def add_library_settings(changes: ModuleChanges, libraries: Container[str], functions: list[FunctionType]) -> None:
+    """Add the assignments to those of `libraries` that are not in the standard library.
+
+    One in an unshipped module counts if it is a literal, or if one of the analysis's `functions` names it.
+    """
+    used_names = {name for function in functions for name in list_code_names(function.__code__)}
     behavior = getattr(sys.modules.get("awkward"), "behavior", None)  # It is shipped by itself.
-    namespaces = _iter_setup_namespaces(changes.expected_import.module_names)
-    for variable, value, target in (item for namespace in namespaces for item in _iter_assignments(namespace)):
+    script_namespace, *namespaces = _iter_setup_namespaces(changes.expected_import.module_names)
+    assignments = list(_iter_assignments(script_namespace))
+    assignments += [
+        (variable, value, target)
+        for namespace in namespaces
+        for variable, value, target in _iter_assignments(namespace)
+        if _is_literal(value) or variable.path.rpartition(".")[2] in used_names
+    ]
+    for variable, value, target in assignments:
         package = variable.module_name.partition(".")[0]
         if package not in libraries or package in ("livehist", *sys.stdlib_module_names) or value is behavior:
             continue

@@ -35,6 +35,7 @@ from livehist.shipping.module_variables import (
     find_used_names,
     iter_variables,
 )
+from livehist.shipping.omitted_attributes import list_omitted_attributes
 from livehist.shipping.pickling import (
     AnalysisPickler,
     CachedFunction,
@@ -50,7 +51,7 @@ from livehist.shipping.reference_import import (
     list_client_directories,
 )
 from livehist.shipping.temporary_files import read_changed_files
-from livehist.shipping.value_digests import compute_digest
+from livehist.shipping.value_digests import compute_digest, is_unusable_connection
 
 _MIN_SECRET_LENGTH = 6
 # Code that uses one of these can reach the members of a package that no import statement names.
@@ -75,6 +76,7 @@ class ModuleChanges(NamedTuple):
     absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
     subclasses: Collection[type] = ()  # From `list_subclasses`.
+    omitted_attributes: Collection[tuple[Any, dict[str, Any]]] = ()  # From `list_omitted_attributes`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -106,14 +108,18 @@ class AnalysisWithChanges:
 
     _modifiable_variables: Collection[Variable] = ()  # For stored queries that lack them.
     _detached: Mapping[Variable, list[Any]] = {}
+    _omitted_attributes: Collection[tuple[Any, dict[str, Any]]] = ()
 
     def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
         self._subclasses = changes.subclasses  # First, so that they are created in their order.
         self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
         self._modifiable_variables, self._detached = changes.modifiable_variables, changes.detached
+        self._omitted_attributes = changes.omitted_attributes
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
+        for instance, attributes in self._omitted_attributes:
+            vars(instance).update(attributes)
         for name in self._module_names:
             importlib.import_module(name)
         for variable, value in self._values.items():
@@ -237,6 +243,8 @@ def find_module_changes(
     comparison, digests = compare_with_import(
         files, module_names, pickler.module_names, values, withheld_names, overrides
     )
+    differences = [variable for variable in comparison.differences if not is_unusable_connection(values[variable])]
+    comparison = comparison._replace(differences=differences)
     for variable in {variable.module_name: variable for variable in comparison.differences}.values():
         _check_unedited(variable, files.collector)
     for variable in comparison.other_variables:
@@ -282,8 +290,10 @@ def find_module_changes(
                 "hash by address, and a sequence of its length differs from a new import. Replace the set by a list"
             )
     finder = AliasFinder(pickler.objects.values(), module_names)
+    owners = {(variable.module_name, variable.path.rpartition(".")[0]) for variable in changes.values}
     for variable, value in values.items():  # An alias of a pickled object stays linked only in the same pickle.
         is_imported = variable not in changes.values and variable.module_name in comparison.module_names
+        is_imported &= (variable.module_name, variable.path) not in owners  # Its shipped attribute is the link.
         if is_imported and type(value) is not CachedFunction and (shared_objects := finder.list_shared_objects(value)):
             if isinstance(_pickle_value(variable, value), bytes):
                 changes.values[variable] = value
@@ -308,6 +318,7 @@ def find_module_changes(
         unordered_set=next((str(variable) for variable in unordered if variable not in changes.values), None),
     )
     return changes._replace(
+        omitted_attributes=list_omitted_attributes(changes.values.values(), secrets),
         used_values=used_values,
         expected_import=expected_import,
         absolute_paths=absolute_paths,

@@ -2,23 +2,19 @@
 
 import ast
 import decimal
-import hashlib
 import os
-import pickle
-import random
 import re
 import sys
 import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from types import FunctionType
 from typing import Any
 
 import numpy as np
 
-from livehist.shipping.explicit_settings import ScriptCalls
-from livehist.shipping.pickling import list_code_names
+from livehist.shipping.explicit_settings import ScriptCalls, get_script_namespace
+from livehist.shipping.local_modules import is_local_path
 
 _DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _DEFAULT_PRINT_OPTIONS = {
@@ -33,24 +29,33 @@ _DEFAULT_PRINT_OPTIONS = {
     "suppress": False,
     "threshold": 1000,
 }
-_ARGUMENT_NAMES = frozenset({"argv", "parse_args", "parse_intermixed_args", "parse_known_args"})
-_SECRET_OPTION = re.compile(r"--?[\w-]*(api.?key|passw|secret|token)", re.IGNORECASE)
 _FILE_TIME_NAME = re.compile(rb"(get|st_)[cm]time")
 
 
+class _NamedCategory(type):
+    """Matches a warning's class by the names of its bases, which need neither an import nor a pickle."""
+
+    def __subclasscheck__(cls, category: type) -> bool:
+        return any(_get_full_name(base) == cls.__name__ for base in category.__mro__)
+
+
+def _get_full_name(category: type) -> str:
+    return f"{category.__module__}.{category.__name__}"
+
+
 def _list_warning_filters() -> list[tuple[str, str, str, str, int]]:
-    """Return those for built-in categories, as arguments of `filterwarnings`."""
+    """Return the arguments of `filterwarnings`, with the full name of each category."""
     return [
-        (action, getattr(message, "pattern", ""), category.__name__, getattr(module, "pattern", module or ""), line)
+        (action, getattr(message, "pattern", ""), _get_full_name(item), getattr(module, "pattern", module or ""), line)
         for action, message, category, module, line in warnings.filters
-        if isinstance(category, type) and category.__module__ == "builtins"
+        for item in (category if isinstance(category, tuple) else [category])
     ]
 
 
 def encode_call_settings(calls: ScriptCalls) -> str:
     """Return a literal of the settings of numpy, `decimal` and `warnings` that are not the defaults."""
     modes, options, context = np.geterr(), dict(np.get_printoptions()), decimal.getcontext()
-    raises_warnings = any(item[0] == "error" for item in warnings.filters)
+    has_error_filter = any(item[0] == "error" for item in warnings.filters)
     settings = {
         "errors": {key: mode for key, mode in modes.items() if mode not in (_DEFAULT_ERROR_MODES[key], "call", "log")},
         "printing": {
@@ -65,10 +70,14 @@ def encode_call_settings(calls: ScriptCalls) -> str:
         },
         # A test runner or the option -W also turns warnings into errors, but not for the analysis's sake.
         "warnings": _list_warning_filters()
-        if raises_warnings and calls.has_call(warnings, "simplefilter", "filterwarnings")
+        if has_error_filter and calls.has_call(warnings, "simplefilter", "filterwarnings")
         else [],
     }
     return repr(changed) if (changed := {name: value for name, value in settings.items() if value}) else ""
+
+
+def raises_warnings(literal: str) -> bool:
+    return bool(literal) and "warnings" in ast.literal_eval(literal)
 
 
 @contextmanager
@@ -76,41 +85,23 @@ def apply_call_settings(literal: str) -> Iterator[None]:
     """They apply only to the analysis, and not to the merging of its outputs."""
     settings = ast.literal_eval(literal)
     with ExitStack() as stack:
-        stack.enter_context(np.errstate(**settings.get("errors", {})))
-        stack.enter_context(np.printoptions(**settings.get("printing", {})))
-        stack.enter_context(decimal.localcontext(**settings.get("decimal", {})))
+        managers: dict[str, Any] = {"errors": np.errstate, "printing": np.printoptions, "decimal": decimal.localcontext}
+        for name in managers.keys() & settings.keys():
+            stack.enter_context(managers[name](**settings[name]))
         if filters := settings.get("warnings"):
             stack.enter_context(warnings.catch_warnings())
             warnings.resetwarnings()
             for action, message, category, module, line in reversed(filters):
-                warnings.filterwarnings(action, message, vars(sys.modules["builtins"])[category], module, line)
+                named_category: Any = _NamedCategory(category, (Warning,), {})
+                warnings.filterwarnings(action, message, named_category, module, line)
         yield
 
 
-def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
-    """Return a digest of the state of each global generator that the script seeds. Another is random in every run."""
-    if calls.has_call_without_arguments("seed"):  # It takes entropy from the operating system.
-        return {}
-    states: dict[str, Any] = {}
-    if calls.has_call(random, "seed"):
-        states["random"] = random.getstate()
-    if calls.has_call(np.random, "seed") and np.random.mtrand.get_bit_generator().seed_seq is None:
-        states["numpy"] = np.random.get_state(legacy=False)
-    return {name: hashlib.sha256(pickle.dumps(state, 5)).digest()[:16] for name, state in states.items()}
-
-
-def list_arguments(functions: Iterable[FunctionType]) -> list[bytes]:
-    """Return the command-line arguments if one of `functions` may read them. Credentials are replaced."""
-    if not any(_ARGUMENT_NAMES.intersection(list_code_names(function.__code__)) for function in functions):
-        return []
-    arguments = []
-    for previous, text in zip(["", *sys.argv[1:]], sys.argv[1:], strict=False):
-        if _SECRET_OPTION.match(previous) and "=" not in previous and not text.startswith("-"):
-            text = "withheld"
-        elif _SECRET_OPTION.match(text) and "=" in text:
-            text = f"{text.partition('=')[0]}=withheld"
-        arguments.append(os.fsencode(text))
-    return arguments
+def has_arguments() -> bool:
+    """Return whether the script has a command line of its own, unlike a notebook or a file of `livehist run`."""
+    path = get_script_namespace().get("__file__")
+    is_script = path and is_local_path("__main__", str(path)) and "livehist.cli.main" not in sys.modules
+    return bool(is_script and sys.argv[1:])
 
 
 def read_file_times(paths: Mapping[str, Path], code: Iterable[bytes]) -> dict[bytes, tuple[int, int]]:

@@ -50,7 +50,7 @@ class QueryEnvironment(Struct, frozen=True):
     module_set_orders: bytes = b""
     call_settings: str = ""
     generator_digests: dict[str, bytes] = {}
-    arguments: list[bytes] = []
+    has_arguments: bool = False
     file_times: dict[bytes, tuple[int, int]] = {}
 
 

@@ -19,7 +19,6 @@ from collections import ChainMap
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path, PosixPath
-from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from cachetools import LRUCache, cached
@@ -82,6 +81,10 @@ class _Request(NamedTuple):
     constants: frozenset[Variable] | None = None
 
 
+class _Unknown:
+    """Stands for a value of the client in a new interpreter."""
+
+
 class _Failure(NamedTuple):
     traceback: str
     package: str  # Of the function that raised.
@@ -142,8 +145,15 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     _record_opened_paths(comparison.opened_paths, directory)
     temporary_patterns = _record_temporary_names()
 
+    def is_library_global(value: Any) -> bool:
+        modules = [item for name, item in sys.modules.copy().items() if name.partition(".")[0] not in packages]
+        is_object = not (callable(value) or inspect.ismodule(value) or type(value) in (*SCALAR_TYPES, tuple))
+        return is_object and any(
+            item is value for module in modules for item in [*getattr(module, "__dict__", {}).values()]
+        )
+
     def is_different(variable: Variable, value: Any) -> bool:
-        if value is client_values[variable]:
+        if value is client_values[variable] or (client_values[variable] is _Unknown and is_library_global(value)):
             comparison.library_variables.update([] if type(value) in (*SCALAR_TYPES, re.Pattern) else [variable])
             return False
         if isinstance(value, str | Path) and "-packages/" in str(value) and directory not in str(value):
@@ -219,7 +229,7 @@ def _repeat_import(request: _Request, values: Mapping[Variable, Any], directory:
                 return call_in_child(function, directory, IMPORT_TIMEOUT_SECONDS)
             _unforkable_imports.add(request.module_names)
         plain_types = (*SCALAR_TYPES, PosixPath)
-        values = {key: value if type(value) in plain_types else SimpleNamespace() for key, value in values.items()}
+        values = {key: value if type(value) in plain_types else _Unknown for key, value in values.items()}
         function = functools.partial(_import_or_fail, request, values, directory)
         return call_in_interpreter(function, directory, IMPORT_TIMEOUT_SECONDS)
     except TimeoutError:

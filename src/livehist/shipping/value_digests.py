@@ -7,7 +7,7 @@ import argparse
 import dis
 import enum
 import functools
-import os
+import itertools
 import re
 import sys
 import threading
@@ -25,9 +25,9 @@ import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
 from livehist.shipping.numba_objects import is_jitclass, is_jitclass_instance
+from livehist.shipping.omitted_attributes import get_picklable_attributes, is_module_class
 from livehist.shipping.output_devices import get_stream_names, is_console
 from livehist.shipping.pickling import (
     AnalysisPickler,
@@ -46,8 +46,7 @@ _CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NUL
 _JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
 _PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
 _BUILTIN_ATTRIBUTE = re.compile(r"_.*_|cache_clear|cache_parameters")
-_PICKLING_NAMES = frozenset({"__getstate__", "__reduce__", "__reduce_ex__"})
-_MAX_HASHED_FILE_BYTES = 16 << 20
+_MAX_DATABASE_ROW_COUNT = 100_000
 _DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pandas"})
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
 
@@ -105,15 +104,10 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
     return None
 
 
-def _is_user_class(value_type: type) -> bool:
-    path = getattr(sys.modules.get(value_type.__module__), "__file__", None)
-    return bool(path) and is_local_path(value_type.__module__, str(path))
-
-
 def _list_added_attributes(owner: Any) -> dict[str, Any]:
     """Return the user's attributes of an enum's member, a cached function or an instance of a decorator."""
     attributes = get_defined_attribute(owner, "__dict__") or {}
-    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or _is_user_class(type(owner)))
+    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or is_module_class(type(owner)))
     if not (is_decorator or issubclass(type(owner), enum.Enum)):
         return {}
     return {name: item for name, item in attributes.items() if not _BUILTIN_ATTRIBUTE.fullmatch(name)}
@@ -159,20 +153,21 @@ def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -
     return settings
 
 
-def _list_databases(connection: Any) -> list[Any]:
-    (cursor := connection.cursor()).row_factory = None
-    return list(cursor.execute("PRAGMA database_list"))
+def _list_database_rows(connection: Any) -> list[str]:
+    """The bytes of a file change with each transaction. A database in memory may be a cache."""
+    has_file = any(row[2] for row in connection.execute("PRAGMA database_list"))
+    return list(itertools.islice(connection.iterdump(), _MAX_DATABASE_ROW_COUNT)) if has_file else []
 
 
-def _compute_file_digest(path: str) -> tuple[int, bytes]:
-    with open(path, "rb") as file:
-        return os.path.getsize(path), xxhash.xxh3_128_digest(file.read(_MAX_HASHED_FILE_BYTES))
-
-
-def _may_omit_attributes(value_type: type) -> bool:
-    """Return whether the pickling of the user's class `value_type` is its own, or that of `defaultdict`."""
-    bases = [base for base in value_type.__mro__[:-1] if not _PICKLING_NAMES.isdisjoint(vars(base))]
-    return bool(bases) and _is_user_class(value_type) and (bases[0] is defaultdict or _is_user_class(bases[0]))
+def is_unusable_connection(value: Any) -> bool:
+    """Return whether `value` is an SQLite connection whose rows this thread cannot read for a comparison."""
+    if type(value) is not getattr(sys.modules.get("sqlite3"), "Connection", None):
+        return False
+    try:
+        value.cursor()
+    except sys.modules["sqlite3"].ProgrammingError:
+        return True
+    return False
 
 
 def _list_parts(value: Any) -> Sequence[Any]:
@@ -210,13 +205,14 @@ def _list_parts(value: Any) -> Sequence[Any]:
     if (parts := _list_definition_parts(value)) is not None:
         return [parts, list_members(value)]
     if type(value) is getattr(sys.modules.get("sqlite3"), "Connection", None):
-        return [_compute_file_digest(row[2]) for row in _list_databases(value) if row[2]]
+        return _list_database_rows(value)
     if is_jitclass_instance(value):
         return [getattr(value, name) for name in value._numba_type_.struct]
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
-    attributes = [get_defined_attribute(value, "__dict__")] if _may_omit_attributes(type(value)) else []
-    return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5]), *attributes]
+    is_default_dict = issubclass(type(value), defaultdict)  # Its reduction omits the attributes of a subclass.
+    attributes = get_defined_attribute(value, "__dict__") if is_default_dict else get_picklable_attributes(value)
+    return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5]), *([attributes] if attributes else [])]
 
 
 def _list_structure_parts(
