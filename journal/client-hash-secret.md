@@ -41,7 +41,12 @@ was not measured at scale. A client with `PYTHONHASHSEED=0` pays nothing, and ne
 whose base templates have that process's secret. Results that depend on the order of a set now differ between a script's runs, as in plain
 Python.
 
-**What remains.** On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
+A tester ran 20 client processes of one user at once against one worker, at a load of 180. Their first queries took 61 to 148 s instead of 3
+to 10 s, since a user starts two templates at a time, and eight templates raised the worker's memory from 0.4 to 1.6 GB. Two queries failed,
+as the wait counted toward their `chunk_timeout` of 5 s. It now has the limit of an environment's start.
+
+**What remains.** [A function's set literal](bug-set_literal_in_function_has_other_order.md) can have another order.
+ On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
 as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or
 a replaced source of randomness can set it. The first needs a compiled library for each platform; the last needs a mount namespace and a
 permanent system call filter, which such a worker is likelier still to forbid.

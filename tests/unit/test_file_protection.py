@@ -28,6 +28,7 @@ def run_second_import(project, statement):
         "with open(PATH, 'w') as file: file.write('new')\nassert open(PATH).read() == 'new'",
         "with open(PATH, 'a') as file: file.write('new')\nassert len(open(PATH).read()) > 3",
         "os.close(os.open(PATH, os.O_WRONLY | os.O_TRUNC))",
+        "import bz2; bz2.open(PATH, 'w').close()",
         "uproot.recreate(PATH).close()",
         "os.rename(PATH, PATH + '.old')",
         "pathlib.Path(PATH + '.new').write_text('new'); os.replace(PATH + '.new', PATH)",

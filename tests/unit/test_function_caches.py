@@ -234,6 +234,21 @@ def test_change_to_a_large_cached_object_of_a_library_is_shipped(project):
     assert project.compute_outputs(analysis) == [False] * 3
 
 
+def test_repeated_call_of_a_cached_function_leaves_the_files_of_the_client(project):
+    analysis = project.load_module("""
+        import functools, numpy, os
+        @functools.cache
+        def load(descriptor):
+            open(os.urandom(4).hex() + ".log", "w").close(), os.read(descriptor, 1)
+            return numpy.ones(300_000)
+        def process(events): return load
+    """)
+    with open("events.root", "rb", buffering=0) as file:
+        analysis(None)(file.fileno())
+        build_bundle(analysis)
+        assert (file.tell(), len(list(project.directory.glob("*.log")))) == (1, 1)
+
+
 def test_trial_call_may_have_filled_a_large_cached_buffer(project):
     analysis = project.load_module("""
         import functools, numpy

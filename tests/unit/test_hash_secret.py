@@ -15,6 +15,7 @@ from livehist.errors import LivehistError, QueryFailedError, UnavailableError
 from livehist.local import run
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
+from livehist.worker.executors import pool
 from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 from tests.unit.storage_fakes import run_with_virtual_clock
@@ -157,11 +158,11 @@ def test_library_template_counts_toward_the_memory_of_its_environment(project, m
     monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: b"\2" * HASH_SECRET_BYTES)  # A new one.
     source = f"{HEADER}NAMES = list(set(LETTERS))\ndef process(events): return NAMES"
     project.compute_outputs(project.load_module(source))
-    pool = run._get_local_pool(os.getpid())._pool
-    byte_count = pool._count_environment_bytes()
+    local_pool = run._get_local_pool(os.getpid())._pool
+    byte_count = local_pool._count_environment_bytes()
     source = "import analysis\ndef process(events):\n import correctionlib.schemav2\n return analysis.NAMES"
     project.compute_outputs(project.load_cell(source))
-    assert pool._count_environment_bytes() > byte_count + (20 << 20)
+    assert local_pool._count_environment_bytes() > byte_count + (20 << 20)
 
 
 def test_template_that_failed_to_start_is_started_again_at_once(project, monkeypatch):
@@ -191,3 +192,17 @@ async def test_killed_template_of_an_environment_is_started_again_at_once(tmp_pa
         await environments.get_templates(key, tmp_path)
     await asyncio.sleep(1)
     assert await environments.get_templates(key, tmp_path)
+
+
+def test_start_of_a_template_for_a_secret_does_not_count_toward_chunk_timeout(project, monkeypatch):
+    def record_timeout(seconds):
+        timeouts.append(seconds)
+        return limit_running_time(seconds)
+
+    run._get_local_pool(os.getpid())
+    timeouts, limit_running_time = [], pool.limit_running_time
+    monkeypatch.setattr(pool.ExecutorPool, "prepare_environment", mock.AsyncMock())  # As on a worker.
+    monkeypatch.setattr(pool, "limit_running_time", record_timeout)
+    monkeypatch.setattr("livehist.shipping.bundle.get_hash_secret", lambda: b"\5" * HASH_SECRET_BYTES)
+    assert project.compute_outputs(lambda _: 1, chunk_timeout=100) == 3
+    assert timeouts[0] == pool.START_TIMEOUT_SECONDS

@@ -49,6 +49,7 @@ def load_changed_module(project, source, expression, change):
         (LOADER, "config.get_cut()", "config = load_config('configs/second.py')"),
         (DECORATOR, "get_cut()", "get_cut.cut = 2"),
         (DECORATOR + "get_cut.memo = {}", "get_cut.memo.setdefault(len(events), 2)", "process([1])"),
+        (DECORATOR + "get_cut.memo = {}", "get_cut() + 1", "get_cut.memo[1] = (item for item in [])"),
         (TABLE, "TABLE.get_cut()", "TABLE.cut = 2"),
         (TABLE, "TABLE.get_cut() + 1", "TABLE.memo[1] = 1"),
         (TABLE, "TABLE.get_cut() + 1", "TABLE.handle = (item for item in [])"),

@@ -69,3 +69,20 @@ def test_change_to_a_cached_object_of_a_library_without_a_pickle_is_shipped_or_r
 def test_name_of_the_working_directory_is_that_of_the_client(project):
     analysis = project.load_cell("import os\ndef process(events): return [os.path.basename(os.getcwd())]")
     assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a literal is a constant, which each new code object may build in another order")
+def test_set_literal_in_a_function_has_the_order_of_the_client(project):
+    literals = ", ".join(f"list({{{', '.join(repr(f'cut{index}_{n}') for n in range(5))}}})" for index in range(400))
+    analysis = project.load_cell(f"def process(events): return [repr([{literals}])]")
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.xfail(strict=True, reason="behaviors are part of the pickle, which is loaded after the modules")
+def test_import_of_a_module_may_use_a_behavior_of_the_script(project):
+    project.write_file(
+        "beam.py", "import awkward\nX = awkward.zip({'rho': [1.0], 'phi': [0.0]}, with_name='Vector2D').x"
+    )
+    script = "import livehist, vector; vector.register_awkward(); import beam; "
+    script += "print(livehist.run_local(lambda _: float(beam.X[0]), 'events.root').outputs)"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=200).stdout == b"1.0\n"

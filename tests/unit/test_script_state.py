@@ -9,6 +9,7 @@ import textwrap
 import pytest
 
 from livehist.errors import QueryFailedError
+from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 HEADER = """
@@ -107,6 +108,26 @@ def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(proje
         result = run_query(lambda _: [numpy.random.random(), random.random()])
     """
     assert run_script(project, source) == run_script(project, source)
+
+
+def test_later_call_of_seed_without_an_argument_leaves_toys_distinct(project):
+    source = """
+        import numpy
+        result = []
+        for seed in (1, 2):
+            numpy.random.seed(seed)
+            result.append(run_query(lambda _: numpy.random.random()))
+        numpy.random.seed()
+    """
+    assert len(set(run_script(project, source))) == 2
+
+
+def test_short_string_beside_globals_selects_no_global(project):
+    analysis = project.load_cell(
+        "api_token, cut_n = 'example-value', 1\nprocess = lambda _: globals()['cut_' + str('n')]"
+    )
+    assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())
+    assert project.compute_outputs(analysis) == 3
 
 
 def test_globals_are_found_by_a_computed_name_or_refused(project):

@@ -3,6 +3,7 @@
 import gc
 import importlib
 import os
+import stat
 import sys
 import tempfile
 import threading
@@ -194,6 +195,15 @@ def _list_large_parts(result: Any, package_names: Collection[str]) -> list[Any]:
     return parts
 
 
+def _detach_from_files(directory: str) -> None:
+    """Put the client's relative paths and open files out of a child's reach. A call that needs them then fails."""
+    os.chdir(directory)
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with suppress(OSError):
+            if stat.S_ISREG(os.fstat(descriptor).st_mode):
+                os.dup2(sys.stdout.fileno(), descriptor)  # The child's is the null device.
+
+
 @cached(LRUCache(64), key=lambda calls, digests: (tuple(id(item) for item, _ in calls), digests), lock=threading.Lock())
 def _check_results(calls: list[tuple[Any, Call]], digests: tuple[bytes, ...]) -> list[bool]:
     """Return for each of `calls` whether its repetition, in a child of this process, has the result in `digests`."""
@@ -204,6 +214,7 @@ def _check_results(calls: list[tuple[Any, Call]], digests: tuple[bytes, ...]) ->
         return False
 
     def compare_results() -> list[bool]:
+        _detach_from_files(directory)
         return [has_equal_result(*item, digest) for item, digest in zip(calls, digests, strict=True)]
 
     try:

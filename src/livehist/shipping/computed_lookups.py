@@ -12,13 +12,15 @@ from livehist.shipping.pickling import list_code_names
 
 
 def list_affixed_names(function: FunctionType) -> set[str]:
-    """Return the globals that start or end with a string of a `function` that calls `globals`, such as "cut_"."""
+    """Return the globals with a prefix such as "cut_", or a suffix such as "_up", if `function` calls `globals`."""
     if "globals" not in list_code_names(function.__code__):
         return set()
     constants = (item for code in iter_code_objects(function.__code__) for item in code.co_consts)
     constants = (part for item in constants for part in (item if type(item) is tuple else [item]))
-    affixes = tuple(item for item in constants if type(item) is str and item.strip("_"))
-    return {name for name in function.__globals__ if name.startswith(affixes) or name.endswith(affixes)}
+    texts = [item for item in constants if type(item) is str and item.strip("_")]
+    prefixes = tuple(text for text in texts if text.endswith("_"))
+    suffixes = tuple(text for text in texts if text.startswith("_"))
+    return {name for name in function.__globals__ if name.startswith(prefixes) or name.endswith(suffixes)}
 
 
 def check_script_lookups(functions: Iterable[FunctionType]) -> None:

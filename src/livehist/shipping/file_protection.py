@@ -10,6 +10,7 @@ import io
 import itertools
 import os
 import shutil
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -42,6 +43,9 @@ class FileProtection:
         for name, handler in handler_by_name.items():
             setattr(os, name, functools.partial(handler, getattr(os, name)))
         builtins.open = io.open = functools.partial(self._open_stream)
+        for module_name, name in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):  # They hold the original.
+            if module_name in sys.modules:
+                setattr(sys.modules[module_name], name, builtins.open)
         shutil.rmtree = self._remove_directory  # type: ignore[assignment]
 
     def _resolve_path(self, path: Any) -> str:

@@ -4,6 +4,7 @@ import hashlib
 import random
 import threading
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -35,13 +36,18 @@ def _is_continuation(first_state: Sequence[int], state: Sequence[int]) -> bool:
     return False
 
 
+def _has_integer_seed(state: Sequence[int]) -> bool:
+    """Return whether nothing was drawn since `np.random.seed` of an integer, which is then the first word."""
+    seeded_state: Any = np.random.RandomState(state[0]).get_state()
+    return bool(list(state[:-1]) == seeded_state[1].tolist())
+
+
 def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     """Return a digest for each global generator that the script seeds. The state of another is random in every run.
 
     A generator does not keep its seed. Its digest stays while the script only draws, so that two queries agree.
     """
-    if calls.has_call_without_arguments("seed"):  # It takes entropy from the operating system.
-        return {}
+    may_use_entropy = calls.has_call_without_arguments("seed")
     states: dict[str, Sequence[int]] = {}
     if calls.has_call(random, "seed"):
         states["random"] = random.getstate()[1]
@@ -49,7 +55,11 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     if type(generator) is np.random.MT19937 and generator.seed_seq is None and calls.has_call(np.random, "seed"):
         states["numpy"] = [*generator.state["state"]["key"].tolist(), generator.state["state"]["pos"]]
     with _lock:
-        for name, state in states.items():
-            if name not in _first_states or not _is_continuation(_first_states[name], state):
+        for name, state in list(states.items()):
+            if name in _first_states and _is_continuation(_first_states[name], state):
+                continue
+            if may_use_entropy and not _has_integer_seed(state):
+                del states[name]
+            else:
                 _first_states[name] = state
         return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in states}

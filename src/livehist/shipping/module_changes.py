@@ -10,6 +10,7 @@ import os
 import sys
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -194,6 +195,12 @@ def _pickle_value(variable: Variable, value: Any) -> bytes | Exception:
         return error
 
 
+def _is_resource(variable: Variable, value: Any) -> bool:
+    """Such as a memoizing decorator's cache of models. An executor keeps its own."""
+    is_attribute = not isinstance(variable.find_owner()[0], ModuleType | type | FunctionType)
+    return is_unusable_connection(value) or (is_attribute and not isinstance(_pickle_value(variable, value), bytes))
+
+
 def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
     content = _pickle_value(variable, value)
@@ -243,7 +250,7 @@ def find_module_changes(
     comparison, digests = compare_with_import(
         files, module_names, pickler.module_names, values, withheld_names, overrides
     )
-    differences = [variable for variable in comparison.differences if not is_unusable_connection(values[variable])]
+    differences = [variable for variable in comparison.differences if not _is_resource(variable, values[variable])]
     comparison = comparison._replace(differences=differences)
     for variable in {variable.module_name: variable for variable in comparison.differences}.values():
         _check_unedited(variable, files.collector)

@@ -65,6 +65,9 @@ class EnvironmentTemplates:
             if self._starts.get(key) is start:  # Otherwise it was evicted before this task resumed.
                 return started.templates
 
+    def is_started(self, key: EnvironmentKey) -> bool:
+        return key in self._list_started()
+
     def count_bytes(self) -> int:
         return sum(started.templates.byte_count for started in self._list_started().values())
 

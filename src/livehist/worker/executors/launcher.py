@@ -105,6 +105,11 @@ class ExecutorLauncher:
             raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
         return executor
 
+    def lacks_templates(self, key: CodeKey) -> bool:
+        """Return whether an interpreter has yet to start for the requirements or the hash secret of `key`."""
+        environment = _get_environment_key(key)
+        return self._needs_own_templates(environment) and not self.environments.is_started(environment)
+
     def discard_executor(self, executor: ExecutorProcess) -> None:
         executor.close()
         self.start_task(_remove_executor(executor))

@@ -43,6 +43,7 @@ from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProces
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
 from livehist.worker.executors.supervision import RunSupervisor
+from livehist.worker.executors.templates import START_TIMEOUT_SECONDS
 from livehist.worker.executors.transfer_limit import TransferLimit
 from livehist.worker.reads.friends import FriendReader
 from livehist.worker.reads.service import ReadService, RequestIndex
@@ -290,6 +291,8 @@ class ExecutorPool:
         if job.id not in self._idle.list_job_ids():
             await self._launcher.fetch_code((job.user, job.code))
         timeout = math.inf if job.code.requirements else max(job.options.chunk_timeout, MIN_START_TIMEOUT_SECONDS)
+        if self._launcher.lacks_templates((job.user, job.code)):  # They may wait for those of the user's other clients.
+            timeout = max(timeout, START_TIMEOUT_SECONDS)
         with suppress(TimeoutError):
             async with limit_running_time(timeout):
                 return await self._idle.acquire_executor(job)
