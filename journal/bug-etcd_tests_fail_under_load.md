@@ -8,4 +8,7 @@
   small request before the repetition halved it again.
 - **Fix:** That check has its own timeout of 60 s. The tests that need no failover extend the timeouts of calls, commits
   and elections. The tests of faults keep theirs.
+- **A further failure,** with 8 processes on etcd 3.5.30: a member started without reading its counter from etcd. It gives that
+  up after 5 s, by design, since its peers may need it for a quorum, and then relies on their copies of the counter. The
+  test holds those copies back, to show that etcd is asked, so it now extends that timeout. Its assertions are unchanged.
 - **Test:** `tests/cluster/test_etcd.py` and `tests/cluster/test_external_etcd.py`, with 12 processes on two cores.

@@ -362,6 +362,8 @@ async def test_higher_counter_in_etcd_forces_a_rejoin_only_before_the_start(tmp_
             etcd_state_file, "write_file", lambda path, content: writers[path.parent.name](path, content)
         )
         await wait_until(lambda: cluster.store.transact({}, {"etcd/counters/c": b"2000"}))
+        for name in ("_ALL_PEERS_TIMEOUT_SECONDS", "_RUNNING_PEERS_TIMEOUT_SECONDS"):  # Slow peers would count as down.
+            monkeypatch.setattr(etcd_member, name, 60.0)
         cluster.start_members("c")
         assert (await cluster.wait_for_voters("abc"))["c"] != member_ids["c"]
 
