@@ -77,6 +77,9 @@ class DerivedManager:
         self._end_events: dict[Publication, asyncio.Event] = {}  # Of the open publications.
         self._polled_at_by_root: dict[str, float] = {}  # By a drain.
         self._drain_deadlines: dict[str, float] = {}  # By root: until then, its drain waits for restarting nodes.
+        self._error_deadlines: dict[
+            str, float
+        ] = {}  # By root: until then, a brief outage can explain its drain's error.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
@@ -106,6 +109,7 @@ class DerivedManager:
         if now > self._polled_at_by_root.pop(root, -math.inf) + MAX_DRAIN_POLL_SECONDS:
             machine.restart_drain(root, now)
             self._drain_deadlines[root] = now + MAX_ABSENCE_SECONDS
+            self._error_deadlines.pop(root, None)
         if not machine.is_needed(root):
             return True
         if machine.holds_files(root) and machine.placement.diversity.copy_count < MIN_COPY_COUNT:
@@ -115,7 +119,9 @@ class DerivedManager:
                     "restart it with its disk"
                 )
             machine.restart_drain(root, now)  # Audits that fail for lack of nodes do not count.
-        elif error := machine.find_drain_error(root):
+        elif not (error := machine.find_drain_error(root)):
+            self._error_deadlines.pop(root, None)
+        elif now >= self._error_deadlines.setdefault(root, now + MAX_ABSENCE_SECONDS):
             return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
         return False
