@@ -51,14 +51,14 @@ def test_chunk_reaches_the_only_worker_that_can_start_it(monkeypatch, working_in
     run_one_chunk(monkeypatch, wait_for_end, attempt_seconds, ["s0", "s1"], 8, workers)
 
 
-@pytest.mark.parametrize("working_index", [3, 10, 23])
+@pytest.mark.parametrize("working_index", [0, 13, 23, None])
 def test_slow_attempts_reach_every_worker_in_logarithmic_time(monkeypatch, working_index):
     async def wait_for_end(script):
-        assert await script.wait_for_status(timeout=80) is Status.COMPLETE  # One at a time, 24 would take 240 s.
+        expected_status = Status.FAILED if working_index is None else Status.COMPLETE
+        assert await script.wait_for_status(timeout=400) is expected_status  # One at a time, they would take 960 s.
 
     workers = [name for index, name in enumerate(list_workers(["s0"], 24)) if index != working_index]
-    monkeypatch.setattr("livehist.submaster.startup_failures.MAX_SEARCH_SECONDS", 5.0)
-    run_one_chunk(monkeypatch, wait_for_end, 10, ["s0"], 24, workers, speculation=True)
+    run_one_chunk(monkeypatch, wait_for_end, 40, ["s0"], 24, workers, speculation=True)
 
 
 @pytest.mark.parametrize("recovery_seconds", [15, 30, 45])

@@ -215,7 +215,8 @@ class Packetizer(OutputCollector):
         candidates = self._build_candidates(job, now)
         readable = job.ledger.owned - job.returning
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
-        for name, chunks in duplicates:
+        # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
+        for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers()) else duplicates:
             if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
                 job.issued_at = now
                 self._send_packet(self.children[name], job, list(chunks), is_speculative=True)

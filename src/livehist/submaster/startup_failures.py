@@ -36,6 +36,9 @@ class StartupFailures:
     def has_failed(self, worker: str) -> bool:
         return worker in self._by_worker
 
+    def have_all_failed(self, workers: Collection[str]) -> bool:
+        return self.is_failing and not self._list_untried(workers)
+
     def record_failure(self, worker: str, now: float) -> None:
         previous = self._by_worker.get(worker)
         self._by_worker[worker] = _Failure(previous.first_at if previous else now, now)
