@@ -1,4 +1,4 @@
-# A change that an object's pickle omits was dropped
+# A change that an object's pickle omits is dropped (partly open)
 
 **Found by** an independent model that tested analysis code.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Digests came from the pickled state.
 
-**Fix.** They include the attributes that can be pickled, if the user's class defines `__getstate__`, and all of a subclass of
-`defaultdict`. Those are shipped with the object.
+**Fix.** The attributes of a subclass of `defaultdict` are compared and shipped. For a class with `__getstate__`, two attempts were removed.
+Comparing its attributes made a used object count as changed, and [its own pickle then lost
+some](bug-trial_call_drops_attributes_that_getstate_omits.md). Shipping them too sent a password that the class omits on purpose, and a flag
+without the evaluator that it stood for. Only the class knows which attributes are settings, and its `__getstate__` says that these are not.
 
-**Test.** `test_change_is_shipped` in tests/unit/test_hidden_module_state.py.
+**Test.** `test_change_is_shipped` in tests/unit/test_hidden_module_state.py; the open form is in tests/unit/test_open_analysis_bugs.py.

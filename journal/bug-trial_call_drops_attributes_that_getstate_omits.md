@@ -7,7 +7,6 @@
 **Cause.** [Comparing those attributes](bug-change_outside_pickled_state_dropped.md) made the object count as changed, and its own pickle
 then replaced the complete one.
 
-**Fix.** The omitted attributes are shipped too. One without a pickle, above 16 MiB or with a withheld variable's value is left to the
-class's `__setstate__`.
+**Fix.** They are not compared, as in 188a457.
 
 **Test.** `test_change_is_shipped` in tests/unit/test_hidden_module_state.py.

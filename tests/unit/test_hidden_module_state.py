@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from livehist.errors import LivehistError
+from livehist.shipping.bundle import build_bundle
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 HEADER = "import collections, enum, functools, importlib.util, os, typing\n"
@@ -50,7 +51,6 @@ def load_changed_module(project, source, expression, change):
         (DECORATOR, "get_cut()", "get_cut.cut = 2"),
         (DECORATOR + "get_cut.memo = {}", "get_cut.memo.setdefault(len(events), 2)", "process([1])"),
         (DECORATOR + "get_cut.memo = {}", "get_cut() + 1", "get_cut.memo[1] = (item for item in [])"),
-        (TABLE, "TABLE.get_cut()", "TABLE.cut = 2"),
         (TABLE, "TABLE.get_cut() + 1", "TABLE.memo[1] = 1"),
         (TABLE, "TABLE.get_cut() + 1", "TABLE.handle = (item for item in [])"),
         ("class Year(enum.Enum):\n A = 1\n def __init__(self, _): self.cut = 1", "Year.A.cut", "Year.A.cut = 2"),
@@ -128,6 +128,13 @@ def test_import_that_waits_stays_in_the_fork(project, monkeypatch, statement):
     assert project.compute_outputs(load_changed_module(project, f"import time\n{statement}", "1", "")) == [1] * 3
 
 
+def test_unused_copy_of_the_command_line_is_not_sent(project, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--password", "example-value"])
+    analysis = load_changed_module(project, "import sys\nsaved = sys.argv[:]\nsys.argv = saved", "1", "")
+    assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())
+    assert project.compute_outputs(analysis) == [1] * 3
+
+
 def test_connection_to_another_database_is_refused(project):
     for scale in (1, 2):
         with contextlib.closing(sqlite3.connect(f"{scale}.db")) as connection:
@@ -158,3 +165,9 @@ def test_edit_without_a_reload_is_refused(project, definition):
     project.write_file("analysis.py", source.replace("100", "200"))
     with pytest.raises(LivehistError, match="may have been edited"):
         project.compute_outputs(analysis)
+
+
+def test_attribute_that_the_pickle_omits_stays_that_of_the_worker(project):
+    analysis = load_changed_module(project, TABLE, "TABLE.handle", "TABLE.handle = 'example-value'")
+    assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())
+    assert project.compute_outputs(analysis) == [None] * 3

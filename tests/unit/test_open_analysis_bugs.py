@@ -86,3 +86,19 @@ def test_import_of_a_module_may_use_a_behavior_of_the_script(project):
     script = "import livehist, vector; vector.register_awkward(); import beam; "
     script += "print(livehist.run_local(lambda _: float(beam.X[0]), 'events.root').outputs)"
     assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=200).stdout == b"1.0\n"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="an attribute that __getstate__ omits may be a credential or describe a resource"
+)
+def test_change_to_an_attribute_that_the_pickle_omits_is_shipped_or_refused(project):
+    analysis = project.load_module("""
+        class Table:
+            cut = 1
+            def __getstate__(self): return {}
+        TABLE = Table()
+        def process(events): return [TABLE.cut]
+    """)
+    analysis.__globals__["TABLE"].cut = 2
+    with contextlib.suppress(QueryFailedError):
+        assert project.compute_outputs(analysis) == [2] * 3

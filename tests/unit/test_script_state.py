@@ -258,3 +258,16 @@ def test_modules_of_a_withheld_directory_are_listed(project):
         "import pkgutil\nprocess = lambda _: [m.name for m in pkgutil.iter_modules(['plugins'])]"
     )
     assert project.compute_outputs(analysis) == ["muon"] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="the state of `random` does not show whether a seed or entropy has set it")
+def test_seed_of_random_counts_beside_a_call_without_an_argument(project):
+    source = """
+        import random
+        result = []
+        for seed in (1, 2):
+            random.seed(seed)
+            result.append(run_query(lambda _: random.random()))
+        random.seed()
+    """
+    assert len(set(run_script(project, source))) == 2

@@ -36,7 +36,6 @@ from livehist.shipping.module_variables import (
     find_used_names,
     iter_variables,
 )
-from livehist.shipping.omitted_attributes import list_omitted_attributes
 from livehist.shipping.pickling import (
     AnalysisPickler,
     CachedFunction,
@@ -77,7 +76,6 @@ class ModuleChanges(NamedTuple):
     absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
     subclasses: Collection[type] = ()  # From `list_subclasses`.
-    omitted_attributes: Collection[tuple[Any, dict[str, Any]]] = ()  # From `list_omitted_attributes`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -109,18 +107,14 @@ class AnalysisWithChanges:
 
     _modifiable_variables: Collection[Variable] = ()  # For stored queries that lack them.
     _detached: Mapping[Variable, list[Any]] = {}
-    _omitted_attributes: Collection[tuple[Any, dict[str, Any]]] = ()
 
     def __init__(self, analysis: Callable[[Any], Any], changes: ModuleChanges) -> None:
         self._subclasses = changes.subclasses  # First, so that they are created in their order.
         self._analysis, self._values, self._module_names = analysis, changes.values, changes.module_names
         self._modifiable_variables, self._detached = changes.modifiable_variables, changes.detached
-        self._omitted_attributes = changes.omitted_attributes
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        for instance, attributes in self._omitted_attributes:
-            vars(instance).update(attributes)
         for name in self._module_names:
             importlib.import_module(name)
         for variable, value in self._values.items():
@@ -201,8 +195,16 @@ def _is_resource(variable: Variable, value: Any) -> bool:
     return is_unusable_connection(value) or (is_attribute and not isinstance(_pickle_value(variable, value), bytes))
 
 
+def _is_command_line(value: Any) -> bool:
+    """A module may save `sys.argv` to hide it from an import. It can hold credentials."""
+    is_text_list = type(value) in (list, tuple) and all(type(item) is str for item in value)
+    return is_text_list and bool(sys.argv[1:]) and list(value) in (sys.argv, sys.argv[1:])
+
+
 def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
+    if not is_named and _is_command_line(value):
+        return ChangedValueThatCannotBePickled()
     content = _pickle_value(variable, value)
     if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
         return value
@@ -325,7 +327,6 @@ def find_module_changes(
         unordered_set=next((str(variable) for variable in unordered if variable not in changes.values), None),
     )
     return changes._replace(
-        omitted_attributes=list_omitted_attributes(changes.values.values(), secrets),
         used_values=used_values,
         expected_import=expected_import,
         absolute_paths=absolute_paths,

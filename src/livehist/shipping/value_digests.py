@@ -25,9 +25,9 @@ import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.instance_attributes import get_defined_attribute
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
 from livehist.shipping.numba_objects import is_jitclass, is_jitclass_instance
-from livehist.shipping.omitted_attributes import get_picklable_attributes, is_module_class
 from livehist.shipping.output_devices import get_stream_names, is_console
 from livehist.shipping.pickling import (
     AnalysisPickler,
@@ -104,10 +104,15 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
     return None
 
 
+def _is_user_class(value_type: type) -> bool:
+    path = getattr(sys.modules.get(value_type.__module__), "__file__", None)
+    return bool(path) and is_local_path(value_type.__module__, str(path))
+
+
 def _list_added_attributes(owner: Any) -> dict[str, Any]:
     """Return the user's attributes of an enum's member, a cached function or an instance of a decorator."""
     attributes = get_defined_attribute(owner, "__dict__") or {}
-    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or is_module_class(type(owner)))
+    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or _is_user_class(type(owner)))
     if not (is_decorator or issubclass(type(owner), enum.Enum)):
         return {}
     return {name: item for name, item in attributes.items() if not _BUILTIN_ATTRIBUTE.fullmatch(name)}
@@ -211,7 +216,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
     is_default_dict = issubclass(type(value), defaultdict)  # Its reduction omits the attributes of a subclass.
-    attributes = get_defined_attribute(value, "__dict__") if is_default_dict else get_picklable_attributes(value)
+    attributes = get_defined_attribute(value, "__dict__") if is_default_dict else None
     return [*reduction[1:3], *(list(items or ()) for items in reduction[3:5]), *([attributes] if attributes else [])]
 
 
