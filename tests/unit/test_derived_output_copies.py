@@ -53,7 +53,7 @@ def test_later_assignment_does_not_reach_a_column():
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
-def test_assignment_to_the_records_of_a_snapshot_is_stored(tmp_path, is_replaced):
+def test_assignment_to_the_records_of_a_snapshot_is_refused(tmp_path, is_replaced):
     def write_skim(events):
         snapshot = livehist.Snapshot(events, "skim")
         if is_replaced:
@@ -62,5 +62,5 @@ def test_assignment_to_the_records_of_a_snapshot_is_stored(tmp_path, is_replaced
             snapshot.records["x"] = 5
         return snapshot
 
-    livehist.run_local(write_skim, write_events(tmp_path / "a.root", [1, 2]), derived_directory=tmp_path)
-    assert [uproot.open(path)["Events"].arrays().x.tolist() for path in tmp_path.glob("skim/*.root")] == [[5, 5]]
+    with pytest.raises(livehist.QueryFailedError, match="records of 'skim' were assigned to"):
+        livehist.run_local(write_skim, write_events(tmp_path / "a.root", [1, 2]), derived_directory=tmp_path)

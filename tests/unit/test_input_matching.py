@@ -12,10 +12,11 @@ from pyroaring import BitMap
 
 import livehist
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
+from livehist.catalog.names import list_aliases
 from livehist.catalog.selections import parse_entries, select_entries
 from livehist.errors import InvalidRequestError
 from livehist.model.entries import FileSelection, encode_entries
-from livehist.model.files import Origin
+from livehist.model.files import DatasetInfo, Origin
 from tests.cluster.test_catalog import write_events
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.test_catalog_scan import SimulatedCluster, build_record
@@ -74,6 +75,14 @@ def test_second_entry_list_of_datasets_that_share_files_is_accepted(tmp_path):
     assert livehist.run_local(len, {"low": paths}, entries=second).outputs == 1
 
 
+def describe_skim(name):
+    return DatasetInfo(name, "user_a", "", 1, 1, 1, 0, {}, shared_with=("user_b",))
+
+
+def test_unqualified_name_is_no_alias_of_another_users_skim():
+    assert list_aliases(describe_skim("user_a/skim"), "user_b") == {"user_a/skim", "user_a::skim"}
+
+
 @pytest.mark.parametrize("dataset", ["skim", "user_a/skim", "user_a::skim"])
 @pytest.mark.parametrize("sources", list(itertools.permutations(["skim", "user_a/skim", "user_a::skim"], 2)))
 def test_friend_of_a_skim_is_the_newest_under_either_spelling(dataset, sources):
@@ -81,7 +90,9 @@ def test_friend_of_a_skim_is_the_newest_under_either_spelling(dataset, sources):
         FriendVersion("f", source, [replace(A, name=name, alignment=(A.content_key, 0))], name)
         for source, name in zip(sources, ("new", "old"), strict=True)
     ]
-    (file,) = ComputedFriend("f", versions, {dataset: "user_a"}).attach_parts(dataset, [A], {"a": 10})
+    (file,) = ComputedFriend("f", versions, {dataset: list_aliases(describe_skim(dataset), "user_a")}).attach_parts(
+        dataset, [A], {"a": 10}
+    )
     assert file.friends[0].file.name == "new"
 
 

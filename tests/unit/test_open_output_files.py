@@ -1,8 +1,10 @@
 """Files that an analysis leaves open in its `output_directory`."""
 
 import gzip
+import multiprocessing
 import os
 import subprocess
+import time
 
 import numpy as np
 import pytest
@@ -63,3 +65,12 @@ def test_file_that_a_subprocess_still_writes_is_refused(tmp_path):
 
     with pytest.raises(livehist.QueryFailedError, match=r"left out/part\.txt open for writing"):
         run_analysis(start_writer, tmp_path)
+
+
+def test_closed_file_that_an_idle_fork_has_inherited_is_accepted(tmp_path):
+    def write_lines(events):
+        with open("out/part.txt", "w") as file:
+            multiprocessing.get_context("fork").Process(target=time.sleep, args=(60,)).start()
+            print(len(events), file=file)
+
+    assert [path.read_text() for path in run_analysis(write_lines, tmp_path)] == ["5\n", "5\n"]

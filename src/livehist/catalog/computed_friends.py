@@ -1,6 +1,5 @@
 """Chooses among the stored versions of a `Friend`, and aligns its files with those of a query."""
 
-import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -48,7 +47,7 @@ class ComputedFriend(NamedTuple):
 
     name: str
     versions: list[FriendVersion]
-    owner_by_dataset: Mapping[str, str] = {}  # Of the query's data sets.
+    aliases_by_dataset: Mapping[str, set[str]] = {}  # The names of the query's data sets for the friend's owner.
 
     def attach_parts(self, dataset: str, files: list[FileRecord], stop_by_name: Mapping[str, int]) -> list[FileRecord]:
         """Return the `files` of `dataset`, each with the parts for the entries before its item of `stop_by_name`."""
@@ -75,9 +74,8 @@ class ComputedFriend(NamedTuple):
                 version.find_parts(self.name, file, stop_by_name.get(file.name, 0)) is not None for file in files
             )
 
-        prefix = re.compile(f"^{re.escape(self.owner_by_dataset.get(dataset, ''))}(/|::)")  # See `names`.
         for index, own in enumerate(self.versions):
-            is_alias = prefix.sub("", own.source) == prefix.sub("", dataset)
+            is_alias = own.source == dataset or own.source in self.aliases_by_dataset.get(dataset, ())
             if is_alias and dataset not in _UNNAMED_DATASETS and (own.source == dataset or covers_files(own)):
                 for newer in self.versions[:index] if any(stop_by_name.values()) else ():
                     if newer.row_count > own.row_count and covers_files(newer):

@@ -105,3 +105,11 @@ class EntryTable(dict[str, CatalogEntry]):
         entries = [self.find_public_entry(name), self.find_own_entry(name, user)]
         entries += [self.find_own_entry(name[index + 1 :], name[:index]) for index in separators]
         return list({entry.key: entry for entry in entries if entry and entry.is_readable_by(user)}.values())
+
+
+def list_aliases(info: DatasetInfo, user: str) -> set[str]:
+    """Return the names that `user` may have given to the data set `info`, which has any one of its names."""
+    prefixes = f"{info.owner}/", f"{info.owner}::"
+    name = next((info.name.removeprefix(prefix) for prefix in prefixes if info.name.startswith(prefix)), info.name)
+    is_unqualified = info.shared_with is None or info.owner == user
+    return {prefix + name for prefix in prefixes} | ({name} if is_unqualified else set())

@@ -98,7 +98,9 @@ def _close_abandoned_files(directory: Path) -> None:
     open_paths = list(_list_writable_files(directory, os.getpid()).values()) if paths else []
     for pid in list_descendants(os.getpid()):
         with contextlib.suppress(OSError):  # It has ended, or is untraceable.
-            open_paths += _list_writable_files(directory, pid).values()
+            # A fork, such as an idle member of a pool, has inherited the descriptors that the call has since closed.
+            if Path(f"/proc/{pid}/cmdline").read_bytes() != Path("/proc/self/cmdline").read_bytes():
+                open_paths += _list_writable_files(directory, pid).values()
     for path in open_paths:
         raise AnalysisRefusedError(
             f"it left {os.path.relpath(path, directory.resolve().parent)} open for writing, so the file could be "
@@ -180,12 +182,13 @@ class DerivedOutputs:
 
     def _store_rows(self, rows: Rows, columns: ChunkColumns) -> StoredRows:
         target, records = Target(rows.kind, rows.name, self._chunk.dataset, rows.replace), rows.records
+        captured_table = rows.get_table()
         if rows.kind == "friend":
             self._check_friend(rows, columns)
         tree = target, rows.encoding.tree
         # A data set without rows keeps one file with its columns. The few chunks with moments always write one.
         if len(records) or self._chunk.has_moments or not self._chunk.stop or tree not in _written_trees:
-            table = rows.get_table() or _build_table(rows, columns)
+            table = captured_table or _build_table(rows, columns)
             if rows.kind == "friend":
                 _check_stored_names(rows, table, columns)
             self._store_table(target, rows.encoding, table)

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.errors import InvalidRequestError
+from livehist.errors import InvalidRequestError, OutputError
 from livehist.model.derived import Compression, Encoding, FileFormat, check_target_name
 from livehist.model.files import DerivedKind
 
@@ -57,8 +57,10 @@ class Rows:
         self._table, self._layout = _table_copiers[-1](self) if _table_copiers else None, self.records.layout
 
     def get_table(self) -> Any:
-        """Return what `capture_tables` has copied, or None if the analysis has since assigned to `records`."""
-        return self._table if self.records.layout is self._layout else None
+        """Return what `capture_tables` has copied, if anything. Raise `OutputError` if `records` has been changed."""
+        if self.records.layout is not self._layout:
+            raise OutputError(f"the records of {self.name!r} were assigned to; change the array before you pass it")
+        return self._table
 
 
 class Snapshot(Rows):

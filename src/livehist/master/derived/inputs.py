@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
+from livehist.catalog.names import list_aliases
 from livehist.catalog.selections import FilesByDataset, attach_friends, select_entries
 from livehist.errors import InvalidRequestError, NotFoundError
 from livehist.model.client_messages import Submit
@@ -91,7 +92,7 @@ class InputResolver:
             versions.append(
                 await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files, info.origin.query_id)
             )
-        return ComputedFriend(name, versions, {info.name: info.owner for info in datasets})
+        return ComputedFriend(name, versions, {info.name: list_aliases(info, infos[0].owner) for info in datasets})
 
     async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:
         """Return the origin of each file of `versions`, by its name."""
