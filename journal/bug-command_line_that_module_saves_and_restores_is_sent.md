@@ -6,6 +6,7 @@
 
 **Cause.** The import reads that variable, and it differs from a new import's.
 
-**Fix.** A copy of the command line is not shipped unless the analysis names it.
+**Fix.** A copy of the command line is not shipped unless the analysis names it, and neither is a value that holds the argument of
+an option such as `--token`.
 
 **Test.** `test_unused_copy_of_the_command_line_is_not_sent` in tests/unit/test_hidden_module_state.py.

@@ -128,9 +128,12 @@ def test_import_that_waits_stays_in_the_fork(project, monkeypatch, statement):
     assert project.compute_outputs(load_changed_module(project, f"import time\n{statement}", "1", "")) == [1] * 3
 
 
-def test_unused_copy_of_the_command_line_is_not_sent(project, monkeypatch):
+@pytest.mark.parametrize(
+    "source", ["saved = sys.argv[:]\nsys.argv = saved", "COMMAND = ' '.join(sys.argv)\nlen(COMMAND)"]
+)
+def test_unused_copy_of_the_command_line_is_not_sent(project, monkeypatch, source):
     monkeypatch.setattr(sys, "argv", ["script.py", "--password", "example-value"])
-    analysis = load_changed_module(project, "import sys\nsaved = sys.argv[:]\nsys.argv = saved", "1", "")
+    analysis = load_changed_module(project, f"import sys\n{source}", "1", "")
     assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())
     assert project.compute_outputs(analysis) == [1] * 3
 

@@ -7,6 +7,7 @@ the client's import, the submission is refused instead, so that no query combine
 import ast
 import importlib
 import os
+import re
 import sys
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
@@ -54,6 +55,7 @@ from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest, is_unusable_connection
 
 _MIN_SECRET_LENGTH = 6
+_SECRET_OPTION = re.compile(r"\0--?[\w-]*(?:auth|key|passw|secret|token)[\w-]*[=\0]([^\0-][^\0]*)", re.IGNORECASE)
 # Code that uses one of these can reach the members of a package that no import statement names.
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
@@ -201,11 +203,17 @@ def _is_command_line(value: Any) -> bool:
     return is_text_list and bool(sys.argv[1:]) and list(value) in (sys.argv, sys.argv[1:])
 
 
+def _list_secret_arguments() -> list[bytes]:
+    """Return the values of the options that are named like credentials."""
+    texts = _SECRET_OPTION.findall("\0".join(sys.argv))
+    return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
+
+
 def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
     if not is_named and _is_command_line(value):
         return ChangedValueThatCannotBePickled()
-    content = _pickle_value(variable, value)
+    content, secrets = _pickle_value(variable, value), [*secrets, *_list_secret_arguments()]
     if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
         return value
     if is_named or variable.is_defined_as(value):
