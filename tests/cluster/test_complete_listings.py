@@ -167,8 +167,9 @@ def test_http_root_is_asked_for_its_registered_files(tmp_path, monkeypatch, requ
         with LocalCluster({"cern": tmp_path / "local", "fnal": server.url}, workers_per_site=1) as cluster:
             client = cluster.connect()
             client.register_dataset("dy", "*.root")
-            with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
-                list_names(client, "*.root")
+            for call in (lambda: client.check_files("*.root"), lambda: list_names(client, "*.root")):
+                with pytest.raises(RegistrationError, match="further matches under storage root fnal"):
+                    call()
             (tmp_path / "local/b.root").unlink()
             for call in (lambda: client.refresh_dataset("dy"), lambda: list_names(client, "*.root")):
                 with pytest.raises(RegistrationError, match="further matches under storage root fnal"):

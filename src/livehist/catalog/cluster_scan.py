@@ -136,7 +136,7 @@ class ClusterScan:
         self._site_by_root: dict[str, str] = {}
         self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
         self._max_index_bytes = 0
-        self._accepts_mirrors = True  # See `StorageRoot.has_only_replicas`.
+        self._accepts_mirrors = False  # See `StorageRoot.has_only_replicas`.
         self.user = ""  # Empty for a background scan.
         self.described_count = 0
         self.total_count = 0
@@ -156,6 +156,7 @@ class ClusterScan:
         allow_missing: bool = False,
     ) -> ListedFiles:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
+        self._accepts_mirrors = True
         listings = await self._match_under_all_roots(patterns, known_roots, allow_missing)
         raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
@@ -169,7 +170,6 @@ class ClusterScan:
         self, patterns: Sequence[FilePattern], known_roots: Collection[str], url_cache: UrlCache, skips_unreadable: bool
     ) -> tuple[list[FileRecord], Resolution]:
         """Like `find_files`, for one query. That needs only the replicas that `patterns` themselves match."""
-        self._accepts_mirrors = False
         listings = await self._match_named_files(patterns) or await self._match_under_all_roots(patterns, known_roots)
         problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
         raise_problems([] if skips_unreadable else problems)
