@@ -41,7 +41,7 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | An empty disk hears a peer of another cluster first | By reading, it may keep that ID and wait. Its log names the cause, and it has no data to lose. |
 | Masters of an external etcd that were moved to new addresses | [Fixed](bug-moved_external_etcd_master_skips_disk_check.md). |
 | A master that is upgraded on a full disk | [Fixed](bug-master_upgraded_on_full_disk_deletes_no_blob.md). |
-| NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). 8 GiB was not tried. |
+| NOSPACE | A cluster with a quota of 4 MiB clears the alarm and keeps its records (`tests/cluster/test_etcd.py`). With 1 GiB, writes resumed 1.7 s after the alarm. The default of 8 GiB was not tried, for lack of disk space. |
 | Three masters restored from backups | Run after an upgrade from 188a457, with backups from before it, from after it, and one of each. Each served its data sets, and no derived file was deleted. |
 | etcd 3.6 and 3.7 | No build was available: Debian has up to 3.5.30, and conda-forge 3.4.16. Their options and log format still follow their source only. |
 | A drain returns although a full master cannot store the new manifest | Not a loss: the copies exist, and audits find them by their names. A drain waits if the old manifest names no remaining copy. |

@@ -53,16 +53,20 @@ async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restar
     assert get_time() - start_time == pytest.approx(MAX_ABSENCE_SECONDS * is_other_restarting, abs=1)
 
 
+@pytest.mark.parametrize(
+    ("error", "expected_seconds"),
+    [("a node has not listed its files", 40 + MAX_ABSENCE_SECONDS), ("[Errno 28] No space left on device", 0)],
+)
 @run_with_virtual_clock
-async def test_drain_fails_only_after_an_error_that_outlasts_a_restart():
+async def test_drain_fails_only_after_an_error_that_outlasts_a_restart(error, expected_seconds):
     def find_drain_error(root):
-        return None if 30 <= get_time() - start_time < 40 else "a node has not listed its files"
+        return None if 30 <= get_time() - start_time < 40 else error
 
     derived, start_time = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet()), get_time()
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
     derived._machine.placement.diversity = Diversity(copy_count=2)
-    with pytest.raises(InvalidRequestError, match="has not listed its files"):
+    with pytest.raises(InvalidRequestError, match=error[-16:]):
         while not await derived.is_drained("a"):
             await asyncio.sleep(0.25)
-    assert get_time() - start_time == pytest.approx(40 + MAX_ABSENCE_SECONDS, abs=1)
+    assert get_time() - start_time == pytest.approx(expected_seconds, abs=1)

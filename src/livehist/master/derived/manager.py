@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
 import itertools
 import logging
@@ -60,6 +61,11 @@ def _log_failure(action: str, errors: list[str] | None = None) -> Iterator[None]
         logger.info("cannot %s: %s", action, error)
         if errors is not None:
             errors.append(f"cannot {action}: {error}")
+
+
+def _is_lack_of_space(error: str) -> bool:
+    """No outage explains that answer of a store. Only the text of its `OSError` reaches the leader."""
+    return any(f"[Errno {number}]" in error for number in (errno.ENOSPC, errno.EDQUOT))
 
 
 class DerivedManager:
@@ -121,7 +127,7 @@ class DerivedManager:
             machine.restart_drain(root, now)  # Audits that fail for lack of nodes do not count.
         elif not (error := machine.find_drain_error(root)):
             self._error_deadlines.pop(root, None)
-        elif now >= self._error_deadlines.setdefault(root, now + MAX_ABSENCE_SECONDS):
+        elif _is_lack_of_space(error) or now >= self._error_deadlines.setdefault(root, now + MAX_ABSENCE_SECONDS):
             return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
         return False
