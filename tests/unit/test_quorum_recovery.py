@@ -38,12 +38,12 @@ def test_member_waits_for_its_peers_etcd_only_if_they_may_have_a_quorum(local, p
 
 @run_with_virtual_clock
 async def test_read_does_not_wait_for_a_silent_learner_once_the_first_member_has_recovered():
-    async def call_first_member(method, request):
+    async def call_first_member(method, request, timeout=None):
         if get_time() < recovery_time:
             raise UnavailableError("no quorum")
         return {"kvs": [{"key": "a2V5", "value": "MQ=="}]}
 
-    async def call_learner(method, request):
+    async def call_learner(method, request, timeout=None):
         await asyncio.sleep(4)
         raise UnavailableError("no answer")
 
