@@ -1,5 +1,8 @@
 """The client's failover logic, against scripted masters."""
 
+import contextlib
+import itertools
+import math
 import threading
 import time
 from concurrent.futures import Future
@@ -204,3 +207,19 @@ def test_call_leaves_a_master_that_cannot_forward_it_for_one_that_can(masters):
     masters.call = call
     with Client(ClientSettings("livehist://a:1", "token"), reconnect_timeout=30) as client:
         assert client.list_datasets() == []
+
+
+@pytest.mark.parametrize("is_successor_leader", [False, True])
+def test_forwarded_call_is_abandoned_for_a_leader_but_not_for_another_follower(masters, client, is_successor_leader):
+    def check_active(deadline):
+        if next(check_counts) == 3:
+            call.set_result("response")
+
+    leader_connection, call, check_counts = client._connection, Future(), itertools.count()
+    answer = Leader("b:1", ADDRESSES) if is_successor_leader else Leader("c:1", ADDRESSES, can_relay=True)
+    masters.call = lambda *_, **__: Response(answer, b"")
+    leader_connection._failed_address, leader_connection._check_active = "a:1", check_active
+    leader_connection._probe_master("b:1")
+    assert leader_connection._leader == "b:1"
+    with pytest.raises(UnavailableError, match="replaced") if is_successor_leader else contextlib.nullcontext():
+        assert leader_connection._await_response(call, "a:1", math.inf, math.inf) == "response"

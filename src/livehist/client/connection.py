@@ -63,6 +63,7 @@ class LeaderConnection:
         self._reconnect_timeout = reconnect_timeout
         self._probes: dict[str, tuple[float, Future[None]]] = {}
         self._unreachable_addresses: set[str] = set()
+        self._is_relayed = False  # Whether `_leader` is a follower that forwards requests.
         self._failed_address: str | None = None  # That of the last call, if it has failed.
         self._lock = threading.Lock()
         self._pid = os.getpid()
@@ -155,7 +156,8 @@ class LeaderConnection:
         """Wait for `call` while `address` leads, so that a busy leader is not mistaken for a lost one."""
         while not wait([call], PROBE_INTERVAL).done or call.cancelled():
             self._check_active(deadline)
-            if self._leader != address:
+            # A follower goes on forwarding this call after another has become the route for new ones.
+            if self._leader != address and (not self._is_relayed or address in self._unreachable_addresses):
                 raise UnavailableError(f"{self._leader} replaced {address} as the leader")
             if time.monotonic() >= overdue_at:
                 self._probe_masters(excluded_address=address)
@@ -189,8 +191,8 @@ class LeaderConnection:
                 return
             # A follower may still name a lost leader, so only the first answer is followed without confirmation.
             if answer.address is not None and (answer.address == address or not self._has_answer):
-                self._leader = answer.address
+                self._leader, self._is_relayed = answer.address, False
             if answer.can_relay and self._leader in (self._failed_address, *self._unreachable_addresses):
-                self._leader = address
+                self._leader, self._is_relayed = address, True
             self._has_answer = True
             self._addresses = list(dict.fromkeys([*self._addresses, *answer.master_addresses]))
