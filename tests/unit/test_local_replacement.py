@@ -54,3 +54,13 @@ def test_lock_file_of_another_user_stops_no_run(tmp_path, monkeypatch):
     monkeypatch.setattr(Path, "open", open_path)
     write_skim(tmp_path, 10)
     assert len(read_rows(list(tmp_path.glob("skim/*.root")))) == 10
+
+
+def test_private_data_set_of_another_user_is_not_checked_for_stale_rows(tmp_path, monkeypatch):
+    (path := tmp_path / "private" / derived.LOCAL_MANIFEST_NAME).parent.mkdir()
+    path.touch()
+    arguments = Mock(user="user"), {}, {"empty": []}, None, tmp_path
+    with pytest.raises(livehist.InvalidRequestError, match="cannot read"):
+        derived.check_stale_datasets(*arguments)
+    monkeypatch.setattr("os.access", lambda *_: False)
+    derived.check_stale_datasets(*arguments)

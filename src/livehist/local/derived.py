@@ -72,6 +72,11 @@ def _group_by_skim(files: list[FileRecord], input_root: str | None) -> dict[Path
     return files_by_directory
 
 
+def _list_readable_manifests(derived_directory: Path) -> list[Path]:
+    """Other users' data sets may be private."""
+    return sorted(path for path in derived_directory.glob(f"*/{LOCAL_MANIFEST_NAME}") if os.access(path, os.R_OK))
+
+
 def check_stale_datasets(
     job: Job, parts: PartsByTarget, silent_inputs: FilesByDataset, input_root: str | None, derived_directory: Path
 ) -> None:
@@ -80,7 +85,7 @@ def check_stale_datasets(
     is_first_run = parts and not any((directory / LOCAL_MANIFEST_NAME).exists() for directory in directories)
     if is_first_run or not silent_inputs:
         return
-    for path in sorted(derived_directory.glob(f"*/{LOCAL_MANIFEST_NAME}")):
+    for path in _list_readable_manifests(derived_directory):
         manifest = _read_manifest(path.parent)
         if path.parent in directories or not any(file.entry_count for file in manifest.files):
             continue
@@ -100,8 +105,8 @@ def _check_skipped_inputs(
     directories: list[Path], skipped: SkippedInputs, sources_by_input: Mapping[str, Sources]
 ) -> None:
     """Raise if a data set beside `directories` would keep the earlier rows of one of several inputs."""
-    paths = sorted(directories[0].parent.glob(f"*/{LOCAL_MANIFEST_NAME}")) if len(sources_by_input) > 1 else []
-    manifests = {path.parent: _read_manifest(path.parent) for path in paths if os.access(path, os.R_OK)}
+    paths = _list_readable_manifests(directories[0].parent) if len(sources_by_input) > 1 else []
+    manifests = {path.parent: _read_manifest(path.parent) for path in paths}
     earlier_ids = {manifests[directory].query_id for directory in directories if directory in manifests} - {""}
     names_by_input = {name: _list_source_names(sources) for name, sources in sources_by_input.items()}
     for directory, manifest in manifests.items():
