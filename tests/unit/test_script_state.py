@@ -44,6 +44,23 @@ def test_function_that_reads_the_arguments_of_the_script_is_refused(project):
     assert (cut, ["reads the command line" in text for text in messages]) == (50, [True] * 3)
 
 
+def test_cached_options_that_the_script_has_parsed_are_shipped(project):
+    source = """
+        import argparse, functools, sys
+        @functools.cache
+        def get_options():
+            parser = argparse.ArgumentParser()
+            parser.add_argument("--cut", default=20, type=int)
+            return parser.parse_known_args()[0]
+        def main(arguments=sys.argv[1:], *, copy=sys.argv[1:]): pass
+    """
+    project.write_file("options.py", source)
+    source = (
+        "import options\noptions.get_options()\nresult = run_query(lambda _: getattr(options.get_options(), 'cut'))"
+    )
+    assert run_script(project, source, "--cut", "50", "--token", "example-value") == 50
+
+
 def test_ignored_warnings_stay_ignored_if_others_raise(project, capfd):
     project.write_file("deprecated.py", "import warnings\nwarnings.warn('old')\nprint('importing')")
     source = """

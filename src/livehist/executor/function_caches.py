@@ -186,6 +186,8 @@ class FunctionCaches:
             if self._guard.tolerated_lookup_count > lookup_count:
                 self._unverified_calls.setdefault(function, set()).add(call)
             return result
+        if not results.is_cleared and _has_value(self._client_results.get(function, {}).get(call)):
+            compute_result = self._guard.tolerate_arguments()(compute_result)
         results.chunk_miss_count += 1
         is_saved = results.chunk_miss_count <= MAX_MISS_COUNT_PER_CHUNK
         if is_saved and results.is_reusable and not results.has_many_misses:

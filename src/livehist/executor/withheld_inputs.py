@@ -93,7 +93,7 @@ class WithheldInputGuard:
         self._compared_modules = artifact.expected_import.module_names
         if artifact.format_version >= FIRST_CHECKED_FORMAT_VERSION:
             self._imported_modules = []
-        self.tolerated_lookup_count = 0
+        self.tolerated_lookup_count, self._tolerates_arguments = 0, False
         self.missing_packages: dict[str, None] = {}
         self.missing_paths: dict[str, None] = {}
         self._missed_variables: set[str] = set()
@@ -118,6 +118,15 @@ class WithheldInputGuard:
             yield
         finally:
             self._imported_modules = names
+
+    @contextmanager
+    def tolerate_arguments(self) -> Iterator[None]:
+        """For a call whose result the client's replaces."""
+        was_tolerating, self._tolerates_arguments = self._tolerates_arguments, True
+        try:
+            yield
+        finally:
+            self._tolerates_arguments = was_tolerating
 
     @contextmanager
     def forget_refusals(self) -> Iterator[None]:
@@ -147,7 +156,7 @@ class WithheldInputGuard:
     def _check_arguments(self, reader: FrameType) -> None:
         is_parser = _get_module_name(reader).partition(".")[0] in _PARSER_PACKAGES
         caller = _find_caller(_PARSER_PACKAGES | sys.stdlib_module_names) if is_parser else reader
-        if _is_user_frame(caller) and not self._tolerate_lookup():
+        if _is_user_frame(caller) and not (self._tolerates_arguments or self._tolerate_lookup()):
             self.refuse_analysis(
                 "it reads the command line, which is not sent. Parse it at the top level of the script, or of a "
                 "module that the script imports, and let the analysis use the result."

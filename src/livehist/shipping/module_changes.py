@@ -218,6 +218,10 @@ def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Colle
         return value
     if is_named or variable.is_defined_as(value):
         raise _build_refusal(variable, f"it cannot be shipped: {content!s}")
+    if variable.path.endswith(".__defaults__"):  # A function accepts only a tuple, and a dict below.
+        return (ChangedValueThatCannotBePickled(),) * len(value)
+    if variable.path.endswith(".__kwdefaults__"):
+        return dict.fromkeys(value, ChangedValueThatCannotBePickled())
     return ChangedValueThatCannotBePickled()
 
 
