@@ -10,3 +10,4 @@
   [two safeguards](bug-old_skim_of_sample_kept_beside_other_output.md) accept that refusal only where it is likely to be right.
 - **What holds:** The old skim has exactly the rows of its own query, which `origin` names. An analysis that returns its
   `Snapshot` without rows, as the manual says, empties it.
+- **Test:** `tests/unit/test_skipped_inputs.py`, as an expected failure.
