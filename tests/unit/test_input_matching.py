@@ -79,6 +79,15 @@ def describe_skim(name):
     return DatasetInfo(name, "user_a", "", 1, 1, 1, 0, {}, shared_with=("user_b",))
 
 
+def test_shared_friend_of_its_owners_skim_is_not_that_of_a_skim_with_the_same_name():
+    versions = [
+        FriendVersion("f", source, [replace(A, name=source, alignment=(A.content_key, 0))], source)
+        for source in ("skim", "user_a/skim")
+    ]
+    friend = ComputedFriend("user_b/f", versions, {"skim": list_aliases(describe_skim("skim"), "user_b")})
+    assert friend.attach_parts("skim", [A], {"a": 10})[0].friends[0].file.name == "user_a/skim"
+
+
 def test_unqualified_name_is_no_alias_of_another_users_skim():
     assert list_aliases(describe_skim("user_a/skim"), "user_b") == {"user_a/skim", "user_a::skim"}
 

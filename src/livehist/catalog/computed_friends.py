@@ -75,7 +75,7 @@ class ComputedFriend(NamedTuple):
             )
 
         for index, own in enumerate(self.versions):
-            is_alias = own.source == dataset or own.source in self.aliases_by_dataset.get(dataset, ())
+            is_alias = own.source in self.aliases_by_dataset.get(dataset, {dataset})
             if is_alias and dataset not in _UNNAMED_DATASETS and (own.source == dataset or covers_files(own)):
                 for newer in self.versions[:index] if any(stop_by_name.values()) else ():
                     if newer.row_count > own.row_count and covers_files(newer):

@@ -98,9 +98,11 @@ def _close_abandoned_files(directory: Path) -> None:
     open_paths = list(_list_writable_files(directory, os.getpid()).values()) if paths else []
     for pid in list_descendants(os.getpid()):
         with contextlib.suppress(OSError):  # It has ended, or is untraceable.
+            descendant_paths = _list_writable_files(directory, pid)
             # A fork, such as an idle member of a pool, has inherited the descriptors that the call has since closed.
-            if Path(f"/proc/{pid}/cmdline").read_bytes() != Path("/proc/self/cmdline").read_bytes():
-                open_paths += _list_writable_files(directory, pid).values()
+            # An exiting process has no command line.
+            if Path(f"/proc/{pid}/cmdline").read_bytes() not in (b"", Path("/proc/self/cmdline").read_bytes()):
+                open_paths += descendant_paths.values()
     for path in open_paths:
         raise AnalysisRefusedError(
             f"it left {os.path.relpath(path, directory.resolve().parent)} open for writing, so the file could be "
