@@ -138,6 +138,15 @@ def test_unused_copy_of_the_command_line_is_not_sent(project, monkeypatch, sourc
     assert project.compute_outputs(analysis) == [1] * 3
 
 
+def test_value_of_a_secret_option_is_shipped_if_its_name_is_quoted_and_fails_otherwise(project, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
+    project.write_file("config.py", "import sys\nERA = sys.argv[-1]")
+    source = "import config\ndef process(events): return [getattr(config, NAME, None) == 'UL' + str(2018)]"
+    assert project.compute_outputs(project.load_cell(source.replace("NAME", "'ERA'"))) == [True] * 3
+    with pytest.raises(LivehistError, match="could not be shipped"):
+        project.compute_outputs(project.load_cell(source.replace("NAME", "'era'.upper()")))
+
+
 def test_connection_to_another_database_is_refused(project):
     for scale in (1, 2):
         with contextlib.closing(sqlite3.connect(f"{scale}.db")) as connection:

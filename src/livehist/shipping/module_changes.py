@@ -30,7 +30,7 @@ from livehist.shipping.iterated_sets import (
     list_iterated_variables,
     pickle_module_set_orders,
 )
-from livehist.shipping.local_modules import ModuleCollector, get_module_name
+from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
     Variable,
@@ -85,6 +85,14 @@ class ChangedValueThatCannotBePickled:
 
     def __bool__(self) -> bool:
         raise TypeError("the analysis uses a module variable whose value in the client could not be shipped")
+
+    def __eq__(self, other: object) -> bool:
+        return bool(self)
+
+    def __format__(self, specification: str = "") -> str:
+        return str(bool(self))
+
+    __hash__, __str__ = object.__hash__, __format__
 
 
 class DeletedValue:
@@ -209,11 +217,19 @@ def _list_secret_arguments() -> list[bytes]:
     return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
 
 
-def _select_value(variable: Variable, value: Any, is_named: bool, secrets: Collection[bytes]) -> Any:
+def _is_quoted(name: str, pickler: AnalysisPickler, files: BundleFiles) -> bool:
+    """Return whether the code may pass `name` to `getattr`."""
+    pattern = re.compile(rb"['\"]%s['\"]" % re.escape(name.encode()))
+    sources = (content for path, content in files.contents.items() if path.endswith(".py"))
+    codes = (code for function in pickler.functions for code in iter_code_objects(function.__code__))
+    return any(name in code.co_consts for code in codes) or any(map(pattern.search, sources))
+
+
+def _select_value(variable: Variable, value: Any, is_named: bool, is_quoted: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
-    if not is_named and _is_command_line(value):
+    if not (is_named or is_quoted) and _is_command_line(value):
         return ChangedValueThatCannotBePickled()
-    content, secrets = _pickle_value(variable, value), [*secrets, *_list_secret_arguments()]
+    content, secrets = _pickle_value(variable, value), [*secrets, *([] if is_quoted else _list_secret_arguments())]
     if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
         return value
     if is_named or variable.is_defined_as(value):
@@ -288,7 +304,8 @@ def find_module_changes(
         changes.values[variable] = DeletedValue()
     for variable in comparison.differences:
         is_named = variable.global_name in used_names
-        changes.values[variable] = _select_value(variable, values[variable], is_named, secrets)
+        is_quoted = not is_named and _is_quoted(variable.global_name, pickler, files)
+        changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
     used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
