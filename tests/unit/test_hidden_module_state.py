@@ -183,3 +183,17 @@ def test_attribute_that_the_pickle_omits_stays_that_of_the_worker(project):
     analysis = load_changed_module(project, TABLE, "TABLE.handle", "TABLE.handle = 'example-value'")
     assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())
     assert project.compute_outputs(analysis) == [None] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a credential cannot be told from a setting")
+@pytest.mark.parametrize(
+    ("source", "expression"),
+    [
+        ("COMMAND = ' '.join(sys.argv)\nlen(COMMAND)", "1"),
+        ("get_options = functools.cache(lambda: {'cut': 1, 'password': sys.argv[-1]})", "get_options()['cut']"),
+    ],
+)
+def test_unused_password_from_the_command_line_is_not_sent(project, monkeypatch, source, expression):
+    monkeypatch.setattr(sys, "argv", ["script.py", "-p", "example-value"])
+    analysis = load_changed_module(project, f"import sys\n{source}", expression, "process(None)")
+    assert not any(b"example-value" in content for content in build_bundle(analysis)[1].values())

@@ -288,3 +288,36 @@ def test_seed_of_random_counts_beside_a_call_without_an_argument(project):
         random.seed()
     """
     assert len(set(run_script(project, source))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a worker does not have the arguments, so it cannot tell that one is absent")
+def test_function_may_test_for_an_absent_option(project):
+    assert run_script(project, "result = run_query(lambda _: ['--debug' in sys.argv])", "sample") == [False]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a generator does not keep its seed, and the search for its old state is bounded"
+)
+def test_many_draws_between_two_queries_keep_their_streams(project):
+    source = """
+        import numpy
+        numpy.random.seed(1)
+        result = [run_query(lambda _: numpy.random.random())]
+        for _ in range(150): numpy.random.random(100_000)
+        result.append(run_query(lambda _: numpy.random.random()))
+    """
+    assert len(set(run_script(project, source))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the client's error modes are applied again for each call")
+def test_error_mode_of_a_module_that_a_function_imports_overrides_that_of_the_script(project):
+    project.write_file("quiet.py", "import numpy\nnumpy.seterr(all='ignore')")
+    source = """
+        import numpy
+        numpy.seterr(all="raise")
+        def process(events):
+            import quiet
+            return [numpy.geterr()["divide"]]
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == ["ignore"] * 3
