@@ -70,3 +70,14 @@ async def test_drain_fails_only_after_an_error_that_outlasts_a_restart(error, ex
         while not await derived.is_drained("a"):
             await asyncio.sleep(0.25)
     assert get_time() - start_time == pytest.approx(expected_seconds, abs=1)
+
+
+@run_with_virtual_clock
+async def test_drain_continues_if_its_worker_leaves_the_site_during_a_poll():
+    async def call(*_, **__):
+        site.capacity = Capacity("site", {}, {})
+        return Response(DrainProgress(is_drained=True), b"")
+
+    site = mock.Mock(capacity=Capacity("site", {"a": 0}, {}, incarnations_by_worker={"a": "1"}))
+    table = WorkerTable(mock.AsyncMock(), mock.Mock(call=call), {"site": site}, mock.Mock())
+    assert await table.drain_node("a") is False

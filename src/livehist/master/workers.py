@@ -100,7 +100,8 @@ class WorkerTable:
         if site := self._find_site(name):
             self._reattach_deadlines.pop(name, None)
             response = await self._network.call(site.report.address, DrainNode(name), timeout=CALL_TIMEOUT_SECONDS)
-            if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name):
+            # The worker may have left the site during the call.
+            if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name) != 0:
                 return False
             record = replace(_build_record(site, name), is_draining=True, may_return=True)
         elif name in self._records:
