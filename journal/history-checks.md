@@ -468,7 +468,18 @@ The run with seed 5 was then made twice more, each time beside other work.
 The report lists ten of the 25. Nine belong to two full disks of a master just after another had returned with an empty or old one:
 [the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). One, of 11.2 s, fell during two drains and is unexplained.
 
+Three more runs had 22 cores to themselves. No view was wrong in any, and no saved chunk ran again.
+
+| Commit | Outcome |
+| --- | --- |
+| bba71e8 | Ran to its end, with 246 faults, 36 drains and 11,930 views. **Failed** `lag` once, at 12.1 s: [a rejoining master led](bug-views_lag_after_quorum_returns.md). |
+| 29f44be | **Failed:** two brief outages of sub-masters ended a drain with an error (fixed in 1f818f7). Until then, 15,276 views lagged by at most 9.5 s. |
+| afcaada | **Failed:** a drain raised `KeyError` when its worker left the site (fixed in 5594273). Until then, the lag was at most 9.1 s. |
+
+The last two ended before their reboots and audits. No run with seed 5 has passed yet.
+
 ## Sweeps of the simulator
 
 At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](bug-stale_refusal_ends_query_for_disk_space.md), and in
 seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bug-unstartable_query_fails_late.md) with seed 2398.
+On the source of bba71e8, 99,999 of 100,000 passed, in two runs. Seed 78871 found [a chunk that waited for an avoided site](bug-failed_chunk_waits_for_avoided_site.md).

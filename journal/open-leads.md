@@ -5,19 +5,18 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Part | Lead |
 | --- | --- |
-| Queries | Printed output that saturates a slow control link. Clocks that run at different rates. |
-| | A client that waits in `result()` sends nothing for 30 s, so another client's faulty route may end the leader's term. |
-| | With 18 workers and the emulated WAN on five cores, leaders lost their terms every 15 s, and the cluster did not recover in 20 minutes. |
-| | One view lagged by 11.2 s during the drains of a master and a sub-master, without a fault of a master. |
+| Queries | Regression: 20 client processes that start at once took 61 to 148 s on one overloaded worker, against 3 to 10 s, since each needs [its own template](client-hash-secret.md). Not measured at scale. |
 | | A friend of 20,000 files had no view for 9 s before any fault. |
-| Masters | Not tried: etcd 3.6 and 3.7, NOSPACE at 8 GiB, a moved sole master that still runs. |
-| | A moved master with an external etcd skips the check of its disk. A master that is upgraded on a full disk may never delete blobs. |
-| | Workers store no cluster ID, so a master and its only sub-master that both start empty serve as a new cluster. They delete nothing. |
-| | Five etcd tests failed in one run on an overloaded machine; their names were not recorded. |
-| Inputs | Not tried: Delphes, a real S3, autofs, and comparing a server's stored checksum. |
-| Analyses | Regression: 1,500 sets that share objects with large arrays take 40 to 50 s to submit, against 2.4 s. |
-| | A module's cyclic set can disagree with a list that was built from it. |
-| | A trial call's value goes unnoticed if the script also calls an unrelated method with the setter's name on a local variable. |
-| | Seeds from a count of calls that bypass numpy's seeding, such as `PCG64(1).jumped(count)`. |
-| | With `requirements`, a killed start of a template is retried only after 60 s. Not tried: Yama. |
-| Pages | Colours repeat beyond ten series. |
+| | A client that a follower serves had views 15 s apart when its route was dropped silently, or that follower paused. |
+| | `fetch_code` has no timeout on a hung state disk. Not tried on real processes: clocks that run at different rates. |
+| Drains | One fails at once on a full disk while the only node with room restarts. Polls over 2 s apart reset its deadline of 60 s. |
+| Masters | Not tried: etcd 3.6 and 3.7, of which no build was available, and NOSPACE at 8 GiB (1 GiB recovers in 1.7 s). |
+| | Growing a sole master of an external etcd to three during the upgrade may deadlock. |
+| Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. |
+| Analyses | A `None` in a `ContextVar` or `threading.local` loses to a default at the call site. |
+| | A pool of random numbers that is drawn beforehand, with a position counter, repeats in every chunk. |
+| | A cached `get_options()` ships its whole namespace, with any password. |
+| | A `ProcessPoolExecutor` that `functools.cache` keeps leaks its processes with each chunk. |
+| | `joblib.Parallel` with a module's functions, and `Pool.map` with a script's, fail. |
+| | Regression: if the code names file times, the entries of `os.scandir` are no `os.DirEntry`. |
+| | Regression: 60,000 small sets take 2 to 4 s to submit, against 0.1 to 0.4 s. Not tried: Yama. |
