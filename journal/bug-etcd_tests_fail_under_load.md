@@ -10,5 +10,6 @@
   and elections. The tests of faults keep theirs.
 - **A further failure,** with 8 processes on etcd 3.5.30: a member started without reading its counter from etcd. It gives that
   up after 5 s, by design, since its peers may need it for a quorum, and then relies on their copies of the counter. The
-  test holds those copies back, to show that etcd is asked, so it now extends that timeout. Its assertions are unchanged.
+  test holds those copies back, to show that etcd is asked. It keeps its timeouts, so it can still fail on so overloaded a machine.
+- **Reverted:** An independent model found that longer timeouts or a retry had weakened that test and four other tests of faults.
 - **Test:** `tests/cluster/test_etcd.py` and `tests/cluster/test_external_etcd.py`, with 12 processes on two cores.

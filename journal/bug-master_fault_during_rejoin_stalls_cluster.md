@@ -64,3 +64,6 @@ What could be shortened is [the recovery once the second master is back](bug-vie
 
 - **Test:** `test_voter_and_learner_answer_without_the_other_voter`, a strict expected failure. It refuses the promotion until A's
   etcd has exited. It had allowed it while A was still being killed, and so could pass by chance.
+
+An independent model confirmed the argument for commits only. Serving saved views after the removal is safe but not built, so this bug is
+open, and not shown to be unfixable.

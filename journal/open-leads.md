@@ -12,6 +12,7 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | Drains | One fails at once on a full disk while the only node with room restarts. Polls over 2 s apart reset its deadline of 60 s. |
 | Masters | Not tried: etcd 3.6 and 3.7, of which no build was available, and NOSPACE at 8 GiB (1 GiB recovers in 1.7 s). |
 | | Growing a sole master of an external etcd to three during the upgrade may deadlock. |
+| Isolation | Executors are traceable. Before Linux 6.12, one could signal another, and a piped crash handler might store a readable dump. |
 | Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. |
 | Analyses | A `None` in a `ContextVar` or `threading.local` loses to a default at the call site. |
 | | A pool of random numbers that is drawn beforehand, with a position counter, repeats in every chunk. |

@@ -362,8 +362,6 @@ async def test_higher_counter_in_etcd_forces_a_rejoin_only_before_the_start(tmp_
             etcd_state_file, "write_file", lambda path, content: writers[path.parent.name](path, content)
         )
         await wait_until(lambda: cluster.store.transact({}, {"etcd/counters/c": b"2000"}))
-        for name in ("_ALL_PEERS_TIMEOUT_SECONDS", "_RUNNING_PEERS_TIMEOUT_SECONDS"):  # Slow peers would count as down.
-            monkeypatch.setattr(etcd_member, name, 60.0)
         cluster.start_members("c")
         assert (await cluster.wait_for_voters("abc"))["c"] != member_ids["c"]
 
@@ -450,7 +448,7 @@ async def test_rejoin_survives_a_crash_after_each_membership_change(tmp_path, mo
             await cluster.stop_members("c")
             cluster.start_members("c")
         await cluster.check_saved_entries("abc")
-        members = (await wait_until(lambda: cluster.gateways["c"].call("cluster/member/list", {})))["members"]
+        members = (await cluster.gateways["c"].call("cluster/member/list", {}))["members"]
         assert [member.get("isLearner") for member in members] == [None] * 3
 
 
@@ -469,8 +467,7 @@ async def test_rejoin_waits_while_the_disk_is_full(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
-async def test_writes_resume_after_the_nospace_alarm(tmp_path, monkeypatch):
-    extend_timeouts(monkeypatch)
+async def test_writes_resume_after_the_nospace_alarm(tmp_path):
     async with EtcdCluster(tmp_path, quota_bytes=4 << 20) as cluster:
         await cluster.bootstrap_members()
         with pytest.raises(UnavailableError, match="database space exceeded"):

@@ -34,8 +34,12 @@ LIMIT_OPTIONS = ["--max-txn-ops=20000", "--max-request-bytes=9437184"]
 
 
 @pytest.fixture
-def tls(tmp_path, require_program, monkeypatch):
+def extended_timeouts(monkeypatch):
     extend_timeouts(monkeypatch)
+
+
+@pytest.fixture
+def tls(tmp_path, require_program):
     require_program("etcd")
     return create_tls_files(tmp_path)
 
@@ -69,6 +73,7 @@ async def check_refusal(expected_text, *arguments):
         await open_store(*arguments).__aenter__()
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_store_uses_only_its_own_keys(tmp_path, tls):
     async def check_store():
         async with open_store(tls, "first", tmp_path / "a") as (store, etcd):
@@ -91,6 +96,7 @@ def test_store_uses_only_its_own_keys(tmp_path, tls):
 
 
 @pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.usefixtures("extended_timeouts")
 def test_store_opens_on_a_full_disk(tmp_path, tls, monkeypatch, is_upgraded):
     async def write_entry():
         async with open_store(tls, "first", tmp_path / "a") as (store, _):
@@ -143,6 +149,7 @@ async def count_probes(tls, addresses, address, disk_path):
         return probe_master.await_count
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_moved_master_needs_both_peers_unless_it_has_its_disk(tmp_path, tls):
     async def start_masters(addresses, disk_names):
         starts = zip(addresses, disk_names, strict=True)
@@ -154,6 +161,7 @@ def test_moved_master_needs_both_peers_unless_it_has_its_disk(tmp_path, tls):
         assert uvloop.run(start_masters(["x:1", "y:1", "z:1"], "abc")) == [0, 2, 0]
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_copy_of_a_disk_needs_both_peers_once_the_other_has_started(tmp_path, tls):
     def start_master(address, disk_name):
         (tmp_path / disk_name).mkdir(exist_ok=True)
@@ -168,6 +176,7 @@ def test_copy_of_a_disk_needs_both_peers_once_the_other_has_started(tmp_path, tl
         assert [start_master("a:1", name) for name in ("a", "copy", "a", "copy")] == [2, 0, 2, 1]
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_replaced_master_waits_until_a_peer_lists_it_again(tmp_path, tls, caplog):
     async def return_master():
         for address in old_addresses:
@@ -184,6 +193,7 @@ def test_replaced_master_waits_until_a_peer_lists_it_again(tmp_path, tls, caplog
         uvloop.run(return_master())
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_master_without_its_disk_needs_both_peers_at_the_upgrade(tmp_path, tls):
     async def upgrade_masters():
         async with open_store(tls, "first", tmp_path / "a", addresses) as (_, etcd):
@@ -198,6 +208,7 @@ def test_master_without_its_disk_needs_both_peers_at_the_upgrade(tmp_path, tls):
         assert uvloop.run(upgrade_masters()) == [0, 2, 2]
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_sole_master_can_become_three_at_the_upgrade(tmp_path, tls):
     async def upgrade_masters():
         async with open_store(tls, "first", tmp_path / "a", ["a:1"]) as (_, etcd):
@@ -209,6 +220,7 @@ def test_sole_master_can_become_three_at_the_upgrade(tmp_path, tls):
         assert uvloop.run(upgrade_masters()) == [0, 0, 0]
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_waiting_master_starts_once_the_operator_accepts_its_disk(tmp_path, tls):
     async def accept_disk(_):
         shutil.copy(tmp_path / "a", tmp_path / "empty")
@@ -226,6 +238,7 @@ def test_waiting_master_starts_once_the_operator_accepts_its_disk(tmp_path, tls)
         uvloop.run(start_masters())
 
 
+@pytest.mark.usefixtures("extended_timeouts")
 def test_sole_master_commits_nothing_once_a_copy_of_its_disk_has_started_elsewhere(tmp_path, tls):
     async def move_master():
         (tmp_path / "old").mkdir()
@@ -243,6 +256,7 @@ def test_sole_master_commits_nothing_once_a_copy_of_its_disk_has_started_elsewhe
 
 
 @pytest.mark.parametrize("option", LIMIT_OPTIONS)
+@pytest.mark.usefixtures("extended_timeouts")
 def test_default_limit_is_refused(tmp_path, tls, option):
     with run_etcd(tmp_path, tls, [option]):
         uvloop.run(check_refusal(" and ".join(LIMIT_OPTIONS), tls, "first", tmp_path / "a"))
