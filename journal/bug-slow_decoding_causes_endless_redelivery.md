@@ -13,6 +13,11 @@
   thread that holds the GIL, at either end. Such a stall also stops the parent's directives, so a delivery's timeout now starts
   again unless they have been arriving. Trailers cover every delivery that needs a thread: above 64 KiB instead of 1 MiB.
   No timeout at all was rejected: a proxy can lose one connection while the others work.
+- **Still open:** The script failed again after the third fix, and in three of three runs on a lightly loaded machine. The logs show that its
+  6 to 9 timeouts are not deliveries, but `GetShard` calls of two attempts at a round. The earlier failures were probably these too, and were
+  put down to load without reading the logs. A fetch's timeout (5.5 s) follows from the size, and splitting a million objects evidently takes longer.
+  The query then completes with the right result, and the other user's took at most 1.7 s. Not yet tried: answering with trailers while
+  the split runs, which must still let a round drop a slow worker. `tests/unit/test_open_round_bugs.py` has the expected failure.
 - **Cost:** Old cyclic garbage can stay for 10 minutes. A heap that is still large then gets its pause.
 - **Test:** `test_delivery_is_answered_with_trailers_while_it_is_decoded`,
   `test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there`,
