@@ -6,6 +6,5 @@
 - **Cause:** It looked only for inputs without any target, and for data sets of the query that was being replaced.
 - **Fix:** A skim also counts as omitted if it was made from one input of the query, and its name differs from a new
   skim's only in the input's name. An output directory no longer counts as rows of an input.
-- **Limit:** With names that do not contain the input's, only the first rule applies. Nothing tells such a skim from
-  one that the analysis no longer means to write.
+- **Limit:** With names that do not contain the input's, [a further rule](bug-old_skim_with_short_name_of_sample_kept.md) applies.
 - **Test:** `tests/cluster/test_skim_replacement.py`.

@@ -1,15 +1,23 @@
-# A skim that a rerun omits stays, if nothing links it to the new ones
+# A skim that a rerun omitted stayed, if its name lacked the sample's
 
 - **Found by:** an independent model that tested the recent fixes of inputs and derived data.
-- **Symptom:** The analysis returns no `Snapshot` for a sample without selected events. That sample's old skim stays
-  if its name has only a short form of the sample's, and the sample has another output or was rerun alone.
-- **Why it was not fixed:** Take a first query that writes `tight_dy`, `loose_dy` and `tight_data`, and a second that
-  writes only the last two. Either no event of `dy` has passed the tight cut, or the user has removed that `Snapshot`
-  for simulation and wants to keep the skim. The code is opaque, and a call without events returns the same in both cases.
-  Emptying the skim would lose data in one case, and failing would refuse a correct query. The
-  [two safeguards](bug-old_skim_of_sample_kept_beside_other_output.md) accept that refusal only where it is likely to be right.
-- **Left to try:** An independent model rejected that argument, since a refusal is acceptable. `is_stale` could refuse when a sibling was
-  replaced and the skim's sources are all among the inputs. For a rerun of one sample, replacements could carry the earlier queries' IDs.
-- **What holds:** The old skim has exactly the rows of its own query, which `origin` names. An analysis that returns its
-  `Snapshot` without rows, as the manual says, empties it.
-- **Test:** `tests/unit/test_skipped_inputs.py`, as an expected failure.
+- **Symptom:** The analysis returns no `Snapshot` for a sample without selected events. That sample's old skim stayed
+  if its name had only a short form of the sample's, and the sample had another output or another sample was rerun alone.
+- **Cause:** Without the name, only an input that wrote nothing counted, and only the last query of each data set.
+- **Fix:** A rule without names. Of the skims that one query has written, a rerun must omit equally many for each input.
+  A replacement keeps the IDs of earlier queries while a data set of an input that it has not processed has them.
+- **Cost:** Catalog entries have version 6, and `run_local`'s manifests version 3. Removing a `Snapshot` that only some
+  inputs had is refused until its skims are deleted, or those inputs are queried separately.
+- **Tried:** Refusing whenever a sibling is replaced and the skim's sources are among the inputs. That refuses everyone who
+  writes two regions and later reruns one, as `tests/cluster/test_skim_replacement.py` does, until they delete the other.
+- **No fix for the rest:** The code is opaque, so these reruns return exactly what a correct analysis returns, which has to be accepted:
+
+  | Rerun that keeps an old skim | Correct analysis with the same outputs |
+  | --- | --- |
+  | No event of any sample passes one region's cut | That region was removed, or is not rerun |
+  | Each sample loses another region | Each had a skim of its own kind, and both were removed |
+  | No query has written the skim together with a replaced one | The skim belongs to another analysis |
+
+  The last two are still refused if the skims' names contain the samples'. In all three, the old skim has exactly the rows
+  of the query that its `origin` names, and a `Snapshot` without rows empties it.
+- **Tests:** `tests/cluster/test_omitted_skims.py`; `tests/unit/test_skipped_inputs.py`, with the last two rows as expected failures.

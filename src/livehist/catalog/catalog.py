@@ -37,6 +37,7 @@ from livehist.catalog.names import (
 from livehist.catalog.repetitions import have_equal_patterns, omit_files_of_other_paths
 from livehist.catalog.root_history import POPULATED_ROOT_PREFIX, ROOTS_PER_COMMIT, RootHistory
 from livehist.catalog.scan_table import RunScan, ScanTable
+from livehist.catalog.sibling_skims import StoredDataset
 from livehist.catalog.skim_patterns import match_skim
 from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
 from livehist.errors import (
@@ -171,7 +172,7 @@ class Catalog:
             if entry.format_version == 1:
                 with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
                     await self._migrate_entry(entry)
-            elif entry.format_version not in (2, 3, 4):
+            elif entry.format_version not in (2, 3, 4, 5):
                 check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
@@ -310,6 +311,19 @@ class Catalog:
 
     def list_derived_datasets(self) -> list[tuple[DatasetInfo, Origin]]:
         return [(entry.info, entry.info.origin) for entry in self._entries.values() if entry.info.origin]
+
+    def list_stored_datasets(self, user: str) -> list[StoredDataset]:
+        """Return the derived data sets of `user`."""
+        return [
+            StoredDataset(
+                entry.info.name,
+                frozenset((origin.query_id, *entry.earlier_query_ids)),
+                origin.sources,
+                origin.kind == "snapshot",
+            )
+            for entry in self._entries.values()
+            if (origin := entry.info.origin) and entry.info.owner == user
+        ]
 
     def find_replaced_dataset(self, name: str, user: str) -> DatasetInfo | None:
         """Return the derived data set `name` of `user`, if any. Raises `OutputError` if `name` is registered."""

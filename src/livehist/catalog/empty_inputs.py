@@ -8,6 +8,7 @@ derived files count, and it may raise.
 from collections.abc import Collection, Iterable
 
 from livehist.catalog.derived import build_dataset_name
+from livehist.catalog.sibling_skims import Siblings
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.derived import PartsByTarget, Target
 from livehist.model.files import FileRecord
@@ -29,19 +30,22 @@ def _list_name_patterns(name: str, input_name: str) -> set[tuple[str, str]]:
 class SkippedInputs:
     """Finds the skims that a query omits for some of its `input_names`, as after a return for lack of rows."""
 
-    def __init__(self, input_names: Iterable[str], targets: Collection[Target]) -> None:
+    def __init__(self, input_names: Iterable[str], targets: Collection[Target], siblings: Siblings) -> None:
+        self._siblings, self._omitted_names = siblings, siblings.list_omitted_names()
         self._input_names = set(input_names)
         writers = {target.source for target in targets if target.kind != "files"}
         self._silent_names = self._input_names - writers if writers else set()
         skims = (target for target in targets if target.kind == "snapshot")
         self._patterns = {pattern for target in skims for pattern in _list_name_patterns(target.name, target.source)}
 
-    def is_stale(self, name: str, source_names: Collection[str], has_replaced_sibling: bool) -> bool:
+    def is_stale(self, name: str, source_names: Collection[str]) -> bool:
         """Return whether the data set `name`, which the query does not write, belongs with those that it does.
 
         That is so if one query has written both, or if their names differ only in that of the input.
         """
-        if has_replaced_sibling and self._silent_names.issuperset(source_names):
+        if name in self._omitted_names:
+            return True
+        if self._siblings.has_replaced_sibling(name) and self._silent_names.issuperset(source_names):
             return True
         sources = source_names if len(source_names) == 1 and self._input_names.issuperset(source_names) else ()
         return any(self._patterns & _list_name_patterns(name, source) for source in sources)
@@ -71,6 +75,6 @@ def describe_stale_dataset(name: str, input_name: str) -> str:
 def describe_skipped_dataset(name: str, input_name: str) -> str:
     return (
         f"the data set {name!r} would keep its earlier rows while others like it are written: the analysis "
-        f"did not return it for {input_name!r}; return its Snapshot even if that has no rows, omit that input, "
-        "or delete that data set"
+        f"did not return it for {input_name!r}; return its Snapshot even if that has no rows, query that input "
+        "separately, or delete that data set"
     )

@@ -16,8 +16,8 @@ from livehist.model.files import DatasetInfo
 ADMIN_USER = "admin"
 DATASET_PREFIX = "datasets/"
 # Versions 1 and 2 have no `shared_with`, so their derived data sets are public. Up to 3, origins have no `lineages`.
-# Up to 4, entries have no `file_lists_blob`.
-ENTRY_FORMAT_VERSION = 5
+# Up to 4, entries have no `file_lists_blob`, and up to 5 no `earlier_query_ids`.
+ENTRY_FORMAT_VERSION = 6
 MAX_NAME_LENGTH = 512
 _NEIGHBOR_COUNT = 4
 
@@ -32,6 +32,7 @@ class CatalogEntry(Struct, frozen=True):
 
     `index_version` is the `INTERPRETATION_VERSION` of the files' stored indexes.
     `file_lists_blob` holds the encoded `list[FileListVersion]` that the patterns were read from, if there are any.
+    `earlier_query_ids` wrote earlier versions of a derived data set. See `Siblings`.
     """
 
     info: DatasetInfo
@@ -41,6 +42,7 @@ class CatalogEntry(Struct, frozen=True):
     format_version: int = ENTRY_FORMAT_VERSION
     index_version: int = 0
     file_lists_blob: str = ""
+    earlier_query_ids: tuple[str, ...] = ()
 
     def list_blobs(self) -> list[str]:
         return list(filter(None, (self.info.manifest_blob, self.patterns_blob, self.file_lists_blob)))

@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -31,6 +31,7 @@ from livehist.catalog.replacement import (
     list_source_files,
 )
 from livehist.catalog.selections import FilesByDataset
+from livehist.catalog.sibling_skims import Siblings, StoredDataset
 from livehist.errors import InvalidRequestError, NotFoundError, OutputError, QueryFailedError, UnavailableError
 from livehist.local.files import locate_file
 from livehist.model.codec import check_format_version
@@ -42,13 +43,19 @@ from livehist.system.file_locks import lock_file
 
 DEFAULT_DERIVED_DIRECTORY = "livehist-derived"
 LOCK_FILE_NAME = ".livehist-lock"
-MANIFEST_FORMAT_VERSION = 2  # Version 1 has no `query_id` or `skims`, and lists their files among its `sources`.
+# Version 1 has no `query_id` or `skims`, and lists their files among its `sources`. Up to 2, there are no
+# `input_names` or `joint_query_ids`.
+MANIFEST_FORMAT_VERSION = 3
 
 
 class _Manifest(Manifest, frozen=True):
+    """Only a skim has `input_names`. `joint_query_ids` are the runs of several inputs that link it to siblings."""
+
     sources: list[SourceFile] = []
     skims: list[SkimSource] = []
     query_id: str = ""
+    input_names: tuple[str, ...] = ()
+    joint_query_ids: tuple[str, ...] = ()
 
 
 def _locate_dataset(derived_directory: Path, name: str) -> Path:
@@ -102,28 +109,34 @@ def _list_source_names(sources: Sources) -> set[str]:
 
 
 def _check_skipped_inputs(
-    directories: list[Path], skipped: SkippedInputs, sources_by_input: Mapping[str, Sources]
-) -> None:
-    """Raise if a data set beside `directories` would keep the earlier rows of one of several inputs."""
-    paths = _list_readable_manifests(directories[0].parent) if len(sources_by_input) > 1 else []
-    manifests = {path.parent: _read_manifest(path.parent) for path in paths}
-    earlier_ids = {manifests[directory].query_id for directory in directories if directory in manifests} - {""}
+    names: Collection[str], targets: Collection[Target], sources_by_input: Mapping[str, Sources], directory: Path
+) -> Siblings:
+    """Raise if a run that writes `names` would keep the earlier rows of one input in a data set in `directory`."""
+    paths = {unquote(path.parent.name): path.parent for path in _list_readable_manifests(directory)}
+    manifests = {name: _read_manifest(path) for name, path in paths.items()}
+    datasets = (
+        StoredDataset(
+            name, frozenset((item.query_id, *item.joint_query_ids)) - {""}, item.input_names, bool(item.input_names)
+        )
+        for name, item in manifests.items()
+    )
+    siblings = Siblings(datasets, names, sources_by_input)
+    skipped = SkippedInputs(sources_by_input, targets, siblings)
     names_by_input = {name: _list_source_names(sources) for name, sources in sources_by_input.items()}
-    for directory, manifest in manifests.items():
-        if directory not in directories and any(file.entry_count for file in manifest.files):
+    for name, manifest in manifests.items():
+        if name not in names and any(file.entry_count for file in manifest.files):
             old_names = _list_source_names(Sources(manifest.sources, manifest.skims))
-            for input_name in (name for name, names in names_by_input.items() if old_names and old_names <= names):
-                if skipped.is_stale(unquote(directory.name), [input_name], manifest.query_id in earlier_ids):
-                    raise QueryFailedError(describe_skipped_dataset(str(directory), input_name))
+            candidates = [[key] for key, items in names_by_input.items() if old_names and old_names <= items]
+            for input_names in filter(None, [list(manifest.input_names), *candidates]):
+                if skipped.is_stale(name, input_names):
+                    raise QueryFailedError(describe_skipped_dataset(str(paths[name]), min(input_names)))
+    return siblings
 
 
-def _list_earlier_sources(directory: Path, candidates: Iterable[Sources]) -> list[Sources]:
-    """Return those of `candidates` from which the data set in `directory`, if any, was made."""
-    if not (directory / LOCAL_MANIFEST_NAME).exists():
-        return []
-    manifest = _read_manifest(directory)
+def _list_earlier_inputs(manifest: _Manifest, sources_by_input: Mapping[str, Sources]) -> list[str]:
+    """Return the inputs that have a file from which the data set of `manifest` was made."""
     old_names = _list_source_names(Sources(manifest.sources, manifest.skims))
-    return [sources for sources in candidates if old_names & _list_source_names(sources)]
+    return [name for name, sources in sources_by_input.items() if old_names & _list_source_names(sources)]
 
 
 def trace_sources(files: list[FileRecord], input_root: str | None, options: QueryOptions) -> Sources:
@@ -165,27 +178,36 @@ def export_datasets(
                 raise QueryFailedError(f"no data set was written, since its files need one schema: {error}") from None
         return list_group_files(group, None)
 
-    products, sources_by_name = group_products(parts_by_target, job.user), {}
+    products, manifests = group_products(parts_by_target, job.user), {}
     directories = {name: _locate_dataset(derived_directory, name) for name in products}
     derived_directory.mkdir(parents=True, exist_ok=True)
     with lock_file(derived_directory / LOCK_FILE_NAME):
-        _check_skipped_inputs(
-            list(directories.values()), SkippedInputs(sources_by_input, parts_by_target), sources_by_input
-        )
+        siblings = None
+        if len(sources_by_input) > 1:
+            siblings = _check_skipped_inputs(products, parts_by_target, sources_by_input, derived_directory)
         for name, (targets, _) in products.items():
-            others = dict(sources_by_input)
-            items = [others.pop(source) for source in dict.fromkeys(target.source for target in targets)]
-            items += _list_earlier_sources(directories[name], others.values()) if others else ()
-            sources_by_name[name] = Sources(
+            has_manifest = (directories[name] / LOCAL_MANIFEST_NAME).exists()
+            old = _read_manifest(directories[name]) if has_manifest else _Manifest([])
+            earlier_inputs = _list_earlier_inputs(old, sources_by_input)
+            writers = [target.source for target in targets]
+            items = [sources_by_input[key] for key in dict.fromkeys(writers + earlier_inputs)]
+            sources = Sources(
                 [file for item in items for file in item.files], [skim for item in items for skim in item.skims]
             )
-            _check_directory(directories[name], targets, sources_by_name[name])
+            _check_directory(directories[name], targets, sources)
+            joint_ids = (*siblings.list_inherited_ids(name), job.query_id) if siblings else old.joint_query_ids
+            input_names = (
+                {*writers, *sources_by_input.keys() & old.input_names} if targets[0].kind == "snapshot" else ()
+            )
+            manifests[name] = _Manifest(
+                [], MANIFEST_FORMAT_VERSION, *sources, job.query_id, tuple(sorted(input_names)), joint_ids
+            )
         files_by_name = {
             name: [file for group in group_small_parts(product) for file in list_files(group)]
             for name, product in products.items()
         }
         for name, files in files_by_name.items():
-            _export_dataset(job.query_id, files, sources_by_name[name], root, directories[name])
+            _export_dataset(manifests[name], files, root, directories[name])
 
 
 def _check_directory(directory: Path, targets: list[Target], sources: Sources) -> None:
@@ -203,18 +225,14 @@ def _check_directory(directory: Path, targets: list[Target], sources: Sources) -
             raise QueryFailedError(str(error)) from None
 
 
-def _export_dataset(
-    query_id: str, files: Sequence[FileRecord], sources: Sources, root: StorageRoot, directory: Path
-) -> None:
+def _export_dataset(manifest: _Manifest, files: Sequence[FileRecord], root: StorageRoot, directory: Path) -> None:
     """Move `files` from `root` to `directory`. Those of an earlier run are deleted once all are on its file system."""
     exported = [replace(file, name=path) for file, path in zip(files, assign_paths(files), strict=True)]
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix=".", dir=directory.parent) as staging_directory:
         names = [LOCAL_MANIFEST_NAME, *(file.name for file in exported)]
         staged_paths = [Path(staging_directory, str(index)) for index in range(len(names))]
-        staged_paths[0].write_bytes(
-            msgspec.json.encode(_Manifest(exported, MANIFEST_FORMAT_VERSION, *sources, query_id))
-        )
+        staged_paths[0].write_bytes(msgspec.json.encode(replace(manifest, files=exported)))
         for file, staged_path in zip(files, staged_paths[1:], strict=True):
             shutil.move(Path(root.location, file.name), staged_path)
         staged_paths_by_name = dict(zip(names, staged_paths, strict=True))
@@ -243,7 +261,7 @@ def _read_manifest(directory: Path) -> _Manifest:
         manifest = msgspec.json.decode(path.read_bytes(), type=_Manifest)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidRequestError(f"cannot read {path}: {error}; restore or delete it") from None
-    if manifest.format_version != 1:
+    if manifest.format_version not in (1, 2):
         check_format_version(path, manifest.format_version, MANIFEST_FORMAT_VERSION)
     return manifest
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Container, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from cachetools import LRUCache
@@ -18,6 +18,7 @@ from livehist.catalog.empty_inputs import (
     describe_stale_dataset,
     list_empty_inputs,
 )
+from livehist.catalog.sibling_skims import Siblings
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.manager import DerivedManager
@@ -128,7 +129,7 @@ class Publisher:
         await self._check_parts(query, parts)
         targets_by_name = group_targets(parts, query.user)
         processed_inputs = {name for name, chunks in job.plan.chunks_by_dataset.items() if chunks}
-        self._check_stale_datasets(query, targets_by_name, SkippedInputs(processed_inputs, parts))
+        self._check_stale_datasets(query, parts, processed_inputs)
         published = self.list_published_names(query)
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
@@ -140,7 +141,11 @@ class Publisher:
                     if not published:  # Two queries that have each published something must not wait for each other.
                         self._check_predecessors(query, targets_by_name)
                     await self._check_replacements(query, targets_by_name, processed_inputs)
-                    await self._catalog.commit_derived_entries(entries)
+                    siblings = self._build_siblings(query, targets_by_name, processed_inputs)
+                    await self._catalog.commit_derived_entries(
+                        replace(entry, earlier_query_ids=siblings.list_inherited_ids(entry.info.name))
+                        for entry in entries
+                    )
                 query.record_event("data sets published")
         return True
 
@@ -168,20 +173,24 @@ class Publisher:
             parts = add_new_datasets(parts, new_parts or {}, query.user)
         silent_inputs = {chunk.dataset for chunk, new_parts in zip(chunks, results, strict=True) if not new_parts}
         datasets, names = self._list_own_datasets(query.user), group_targets(parts, query.user)
-        earlier_ids = {origin.query_id for info, origin in datasets if info.name in names}
+        siblings = self._build_siblings(query, names, silent_inputs)
         may_write = not parts and None in results  # No call has shown which data sets the analysis writes.
         for info, origin in datasets:
-            is_rerun = may_write or origin.query_id in earlier_ids or origin.code_digest == job.code.function_digest
+            is_rerun = may_write or origin.code_digest == job.code.function_digest
+            is_rerun |= siblings.has_replaced_sibling(info.name)
             if is_rerun and info.event_count and info.name not in names and silent_inputs.issuperset(origin.sources):
                 raise OutputError(describe_stale_dataset(info.name, min(origin.sources)))
         return parts
 
-    def _check_stale_datasets(self, query: StoredQuery, names: Container[str], skipped: SkippedInputs) -> None:
-        datasets = self._list_own_datasets(query.user)
-        earlier_ids = {origin.query_id for info, origin in datasets if info.name in names}
-        for info, origin in datasets:
+    def _build_siblings(self, query: StoredQuery, names: Collection[str], input_names: set[str]) -> Siblings:
+        return Siblings(self._catalog.list_stored_datasets(query.user), names, input_names)
+
+    def _check_stale_datasets(self, query: StoredQuery, parts: PartsByTarget, processed_inputs: set[str]) -> None:
+        names = group_targets(parts, query.user)
+        skipped = SkippedInputs(processed_inputs, parts, self._build_siblings(query, names, processed_inputs))
+        for info, origin in self._list_own_datasets(query.user):
             is_kept = origin.kind != "files" and info.name not in names and info.event_count
-            if is_kept and skipped.is_stale(info.name, origin.sources, origin.query_id in earlier_ids):
+            if is_kept and skipped.is_stale(info.name, origin.sources):
                 raise OutputError(describe_skipped_dataset(info.name, min(origin.sources)))
 
     def _list_sources(
