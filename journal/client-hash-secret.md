@@ -45,8 +45,8 @@ A tester ran 20 client processes of one user at once against one worker, at a lo
 to 10 s, since a user starts two templates at a time, and eight templates raised the worker's memory from 0.4 to 1.6 GB. Two queries failed,
 as the wait counted toward their `chunk_timeout` of 5 s. It now has the limit of an environment's start.
 
-**What remains.** [A function's set literal](bug-set_literal_in_function_has_other_order.md) can have another order.
- On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
+**What remains.** A set that a function builds [from members that hash by address](bug-set_literal_in_function_has_other_order.md) has another order.
+On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
 as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or
 a replaced source of randomness can set it. The first needs a compiled library for each platform; the last needs a mount namespace and a
 permanent system call filter, which such a worker is likelier still to forbid.

@@ -71,10 +71,12 @@ def test_name_of_the_working_directory_is_that_of_the_client(project):
     assert project.compute_outputs(analysis) == analysis(None) * 3
 
 
-@pytest.mark.xfail(strict=True, reason="a literal is a constant, which each new code object may build in another order")
-def test_set_literal_in_a_function_has_the_order_of_the_client(project):
-    literals = ", ".join(f"list({{{', '.join(repr(f'cut{index}_{n}') for n in range(5))}}})" for index in range(400))
-    analysis = project.load_cell(f"def process(events): return [repr([{literals}])]")
+@pytest.mark.xfail(strict=True, reason="the addresses of objects differ between processes")
+def test_set_of_objects_that_a_function_builds_has_the_order_of_the_client(project):
+    analysis = project.load_cell("""
+        CUTS = [type(f"Cut{index}", (), {}) for index in range(100)]
+        def process(events): return [repr([cut.__name__ for cut in set(CUTS)])]
+    """)
     assert project.compute_outputs(analysis) == analysis(None) * 3
 
 

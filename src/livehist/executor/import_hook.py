@@ -2,13 +2,14 @@
 
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 
 from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.set_literals import SetLayout, write_module_layouts
 
 
 class ImportHook:
@@ -16,13 +17,20 @@ class ImportHook:
 
     Each outermost import of a source file in the main thread runs inside the context `observe_import(name)`.
     `local_package_names` are the packages that are neither shipped nor installed: an analysis can extend `sys.path`.
+    `layouts` is from `read_module_layouts`.
     """
 
-    def __init__(self, directory: Path, observe_import: Callable[[str], AbstractContextManager[None]]) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        observe_import: Callable[[str], AbstractContextManager[None]],
+        layouts: Mapping[str, list[SetLayout]],
+    ) -> None:
         self.shipped_names: dict[str, None] = {}
         self.local_package_names: set[str] = set()
         self._directory = str(directory)
         self._observe_import = observe_import
+        self._layouts = layouts
         self._is_importing = False
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
 
@@ -48,7 +56,15 @@ class ImportHook:
         if specification is None or (path is None and specification.origin is None and PathFinder.find_spec(name)):
             return None  # A directory of data files must not shadow an installed package.
         self.shipped_names[name] = None
+        if name in self._layouts and type(loader := specification.loader) is SourceFileLoader:
+            vars(loader)["get_code"] = lambda _: self._load_code(loader)
         return specification
+
+    def _load_code(self, loader: SourceFileLoader) -> CodeType | None:
+        del vars(loader)["get_code"]
+        if (code := loader.get_code(loader.name)) is not None:
+            write_module_layouts(code, self._layouts[loader.name])
+        return code
 
     def _execute_module(self, loader: SourceFileLoader, module: ModuleType) -> None:
         del vars(loader)["exec_module"]

@@ -75,7 +75,9 @@ class AnalysisLoader:
         self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
         self._working_directory = working_directory
         self._library_objects = library_objects
-        self._import_hook = ImportHook(code_directory / FILES_DIRECTORY, self._observe_import)
+        self._import_hook = ImportHook(
+            code_directory / FILES_DIRECTORY, self._observe_import, environment.module_layouts
+        )
         self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact)
         directories = [code_directory / FILES_DIRECTORY, working_directory.path]
         self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_client_secret)
@@ -84,6 +86,7 @@ class AnalysisLoader:
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
+        self._pickled_layouts = environment.pickled_layouts
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
         self._call_settings, self._process_records = environment.call_settings, list[Record]()
         set_client_digests(environment.generator_digests)
@@ -200,7 +203,9 @@ class AnalysisLoader:
         reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
-        unpickler = AnalysisUnpickler(self.artifact.pickled_analysis, self._counts_booleans, self._set_orders)
+        unpickler = AnalysisUnpickler(
+            self.artifact.pickled_analysis, self._counts_booleans, self._set_orders, self._pickled_layouts
+        )
         compiled_keys = compute_current_keys()
         analysis = unpickler.load()
         self._import_check.check_compiled_functions(compiled_keys)

@@ -50,6 +50,7 @@ from livehist.shipping.query_environment import (
     read_time_zone,
 )
 from livehist.shipping.reference_import import list_client_directories
+from livehist.shipping.set_literals import read_pickled_layouts
 from livehist.system.hash_secret import get_hash_secret
 
 PathArgument = str | os.PathLike[str]
@@ -149,6 +150,8 @@ def build_bundle(
         compute_generator_digests(script_calls),
         has_arguments(),
         read_file_times(paths, [*encoded_strings, *sources.values()]),
+        read_pickled_layouts(final_pickler.functions, (value for value, _ in final_pickler.sets)),
+        changes.layouts,
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts

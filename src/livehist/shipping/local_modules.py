@@ -36,7 +36,7 @@ def iter_code_objects(code: CodeType) -> Iterator[CodeType]:
             yield from iter_code_objects(constant)
 
 
-def _list_instructions(code: CodeType) -> list[tuple[str, int]]:
+def list_instructions(code: CodeType) -> list[tuple[str, int]]:
     """Return the name and argument of each instruction, in a twentieth of the time of `dis.get_instructions`."""
     instructions, high_bits = [], 0
     for opcode, argument in zip(code.co_code[::2], code.co_code[1::2], strict=True):
@@ -51,7 +51,7 @@ def _list_instructions(code: CodeType) -> list[tuple[str, int]]:
 def iter_imports(outer_code: CodeType, package: str | None, is_recursive: bool = True) -> Iterator[str]:
     """Yield each absolute name that an import statement in `outer_code`, or nested code, might load as a module."""
     for code in iter_code_objects(outer_code) if is_recursive else [outer_code]:
-        instructions = _list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
+        instructions = list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
         for index, (opname, argument) in enumerate(instructions):
             if opname == "IMPORT_NAME":
                 loads = instructions[index - 2 : index]
@@ -68,7 +68,7 @@ def _analyze_source(source: bytes, package: str) -> tuple[list[str], list[str], 
         code = compile(source, package, "exec", dont_inherit=True)
     except (SyntaxError, ValueError):
         return [], [], frozenset()  # The executor reports the error if the analysis imports this file.
-    instructions = _list_instructions(code)
+    instructions = list_instructions(code)
     unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
     unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
     unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}

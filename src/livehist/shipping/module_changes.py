@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.aliases import AliasFinder
+from livehist.shipping.aliases import AliasFinder, list_reachable_objects
 from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.bundle_files import BundleFiles
 from livehist.shipping.expected_import import Candidate, build_expected_import
@@ -51,6 +51,7 @@ from livehist.shipping.reference_import import (
     is_being_imported,
     list_client_directories,
 )
+from livehist.shipping.set_literals import SetLayout, read_module_layouts
 from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest, is_unusable_connection
 
@@ -78,6 +79,7 @@ class ModuleChanges(NamedTuple):
     absolute_paths: frozenset[str] = frozenset()  # Those in `expected_import`.
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
     subclasses: Collection[type] = ()  # From `list_subclasses`.
+    layouts: dict[str, list[SetLayout]] = {}  # From `read_module_layouts`.
 
 
 class ChangedValueThatCannotBePickled:
@@ -360,4 +362,5 @@ def find_module_changes(
         expected_import=expected_import,
         absolute_paths=absolute_paths,
         set_orders=set_orders,
+        layouts=read_module_layouts(list_reachable_objects([*values.values()]), module_names),
     )

@@ -37,6 +37,7 @@ from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.output_devices import get_stream_names
+from livehist.shipping.set_literals import SetLayout, build_constant
 from livehist.shipping.set_restoration import restore_set
 from livehist.shipping.unshipped_globals import add_placeholders
 
@@ -360,12 +361,18 @@ class AnalysisPickler(cloudpickle.Pickler):
 class AnalysisUnpickler(pickle.Unpickler):
     """With `counts_booleans`, a coffea processor's booleans are merged as in releases 2d79583 and 0b0f531.
 
-    `set_orders` is from `list_set_orders`.
+    `set_orders` is from `list_set_orders`, and `layouts` from `read_pickled_layouts`.
     """
 
-    def __init__(self, data: bytes, counts_booleans: bool = False, set_orders: Mapping[int, list[int]] = {}) -> None:
+    def __init__(
+        self,
+        data: bytes,
+        counts_booleans: bool = False,
+        set_orders: Mapping[int, list[int]] = {},
+        layouts: Mapping[int, SetLayout] = {},
+    ) -> None:
         super().__init__(io.BytesIO(data))
-        self._counts_booleans, self._set_orders = counts_booleans, set_orders
+        self._counts_booleans, self._set_orders, self._layouts = counts_booleans, set_orders, layouts
         self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
         self._filled_ids: set[int] = set()
         self._unchecked_sets: dict[int, tuple[list[Any], bool]] = {}  # The members, and whether their order counts.
@@ -397,6 +404,8 @@ class AnalysisUnpickler(pickle.Unpickler):
             members = [items[index] for index in order] if order else list(items)
             if id(items) in self._sets:
                 self._sets[id(items)].update(members)
+            elif numbers and numbers[0] in self._layouts:
+                self._sets[id(items)] = build_constant(members, self._layouts[numbers[0]])
             else:
                 self._sets[id(items)] = set_type(members) if order is None else build_ordered_set(set_type, members)
             if numbers[1:] and not all(map(is_plain_member, members)):

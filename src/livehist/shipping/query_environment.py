@@ -15,6 +15,7 @@ from msgspec import Struct
 from livehist.environment.profile import build_profile_environment
 from livehist.errors import InvalidRequestError
 from livehist.shipping.local_modules import is_local_path, list_import_roots
+from livehist.shipping.set_literals import SetLayout
 
 # None declares a variable as unset.
 Variables = Mapping[str, str | None]
@@ -52,6 +53,8 @@ class QueryEnvironment(Struct, frozen=True):
     generator_digests: dict[str, bytes] = {}
     has_arguments: bool = False
     file_times: dict[bytes, tuple[int, int]] = {}
+    pickled_layouts: dict[int, SetLayout] = {}
+    module_layouts: dict[str, list[SetLayout]] = {}
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:

@@ -1,0 +1,83 @@
+"""Set literals in functions have the client's order. About one in ten has colliding members, so tests use hundreds."""
+
+import importlib
+import py_compile
+
+import pytest
+
+from livehist.model.codec import decode
+from livehist.shipping.bundle import build_bundle
+from livehist.shipping.query_environment import QueryEnvironment
+from livehist.shipping.set_literals import build_constant, read_module_layouts
+from tests.unit.execution_fixtures import create_project  # noqa: F401
+
+# Each gives a list, from the text of the members.
+EXPRESSIONS = ["list({%s})", "[item for item in {%s}]", "list({%s} | {'other'})", "list(frozenset({%s}))"]
+
+
+def create_source(prefix):
+    """Return the source of `list_orders`, whose literals have 3 to 22 strings, tuples or numbers."""
+    members = [
+        [f"{prefix}{index}_{n}" for n in range(3 + index % 20)]
+        if index % 4
+        else [(f"{prefix}{index}", n) for n in range(6)]
+        if index % 8
+        else [-1, -2, *range(index, index + 320, 32)]
+        for index in range(200)
+    ]
+    literals = [EXPRESSIONS[index // 8 % 4] % repr(items)[1:-1] for index, items in enumerate(members)]
+    return f"def list_orders(): return repr([{', '.join(literals)}])\n"
+
+
+def test_literals_of_a_cell_have_the_order_of_the_client(project):
+    analysis = project.load_cell(create_source("cell") + "def process(events): return [list_orders()]")
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.parametrize("has_bytecode", [False, True])
+def test_literals_of_modules_have_the_order_of_the_client(project, has_bytecode):
+    project.write_file("cuts.py", create_source("cut"))
+    project.write_file("weights.py", f"class Weights:\n @staticmethod\n {create_source('weight')}")
+    if has_bytecode:
+        py_compile.compile("cuts.py")
+        py_compile.compile("weights.py")
+    analysis = project.load_module("""
+        import cuts, weights
+        def process(events): return [cuts.list_orders(), getattr(weights, "Weig" + "hts").list_orders()]
+    """)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+def test_literals_keep_their_order_if_each_chunk_imports_the_modules(project):
+    project.write_file("cuts.py", create_source("reloaded"))
+    project.write_file("toys.py", "import random\nOFFSET = random.random()")
+    analysis = project.load_module("""
+        import cuts
+        def process(events):
+            import toys
+            return [cuts.list_orders()]
+    """)
+    assert project.compute_outputs(analysis) == [importlib.import_module("cuts").list_orders()] * 3
+
+
+def test_literal_that_only_tests_for_members_has_no_layout(project):
+    project.write_file("cuts.py", "def is_selected(name): return name in {'ee', 'emu', 'mumu'}")
+    importlib.import_module("cuts")
+    analysis = project.load_cell("import cuts\ndef process(name): return cuts.is_selected(name not in {'a', 'b', 'c'})")
+    code, artifacts = build_bundle(analysis)
+    environment = decode(artifacts[code.environment_digest], QueryEnvironment)
+    assert (environment.pickled_layouts, environment.module_layouts) == ({}, {})
+
+
+@pytest.mark.parametrize("hash_offset", [0, 1])
+def test_layout_applies_only_with_equal_hashes_and_keeps_all_members(hash_offset):
+    def list_runs():
+        return [run for run in {0, 32, 64, 96, 128}]  # noqa: C416
+
+    [layout] = read_module_layouts([list_runs], [__name__])[__name__]
+    members = list_runs()[::-1]
+    constant = build_constant(members, [entry and (entry[0], entry[1] + hash_offset) for entry in layout])
+    assert list(frozenset(members)) != list_runs()
+    assert list(constant) == (list(frozenset(members)) if hash_offset else list_runs())
+    assert all(member in constant for member in members)
+    assert hash(constant) == hash(frozenset(members))
