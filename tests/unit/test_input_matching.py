@@ -17,7 +17,6 @@ from livehist.catalog.selections import parse_entries, select_entries
 from livehist.errors import InvalidRequestError
 from livehist.model.entries import FileSelection, encode_entries
 from livehist.model.files import DatasetInfo, Origin
-from tests.cluster.test_catalog import write_events
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.test_catalog_scan import SimulatedCluster, build_record
 
@@ -58,21 +57,6 @@ def test_refusal_for_datasets_that_share_files_names_a_filter_that_works():
         select_entries({"low": [A, B]}, parse_entries(ranges))
     selections = parse_entries([item for item in ranges if item.dataset == "low"])
     assert [file.name for file in select_entries({"low": [A, B]}, selections)["low"]] == ["a"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=InvalidRequestError, reason="a list does not record the files that were not read"
-)
-def test_second_entry_list_of_datasets_that_share_files_is_accepted(tmp_path):
-    paths = [write_events(tmp_path / f"{value}.root", [value]) for value in (0, 1)]
-    datasets = {"low": paths, "high": paths}
-
-    def select_events(events):
-        return livehist.EntryList(events.x == int(events.metadata["dataset"] == "high"))
-
-    first = livehist.run_local(select_events, datasets).outputs
-    second = livehist.run_local(select_events, datasets, entries=first).outputs
-    assert livehist.run_local(len, {"low": paths}, entries=second).outputs == 1
 
 
 def describe_skim(name):

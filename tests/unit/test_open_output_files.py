@@ -3,6 +3,7 @@
 import gzip
 import multiprocessing
 import os
+import signal
 import subprocess
 import time
 
@@ -11,6 +12,7 @@ import pytest
 import uproot
 
 import livehist
+from livehist.executor import derived_outputs
 from tests.cluster.test_derived_data import write_tree
 
 
@@ -74,3 +76,27 @@ def test_closed_file_that_an_idle_fork_has_inherited_is_accepted(tmp_path):
             print(len(events), file=file)
 
     assert [path.read_text() for path in run_analysis(write_lines, tmp_path)] == ["5\n", "5\n"]
+
+
+@pytest.mark.filterwarnings("ignore:This process .* is multi-threaded")
+def test_closed_file_is_accepted_if_a_fork_exits_after_its_descriptors_are_listed(tmp_path, monkeypatch):
+    list_writable_files, inherited_paths = derived_outputs._list_writable_files, []
+
+    def list_files_and_kill_fork(directory, pid):
+        paths = list_writable_files(directory, pid)
+        if pid == fork.pid:
+            inherited_paths.extend(paths.values())
+            os.kill(pid, signal.SIGKILL)
+            os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)  # It keeps its PID, but has no command line.
+        return paths
+
+    monkeypatch.setattr(derived_outputs, "_list_writable_files", list_files_and_kill_fork)
+    fork = multiprocessing.get_context("fork").Process(target=time.sleep, args=(3600,))
+    with (tmp_path / "part.txt").open("w"):
+        fork.start()
+    try:
+        derived_outputs._close_abandoned_files(tmp_path)
+    finally:
+        fork.kill()
+        fork.join()
+    assert set(inherited_paths) == {str(tmp_path.resolve() / "part.txt")}

@@ -12,12 +12,23 @@ from livehist.catalog.computed_friends import ComputedFriend
 from livehist.errors import InvalidRequestError
 from livehist.model.derived import check_target_name
 from livehist.model.derived_values import SelectedEntries
-from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, FileSelection, encode_entries
+from livehist.model.entries import (
+    MAX_ENTRY_COUNT,
+    NO_ENTRIES,
+    FileSelection,
+    SharedFiles,
+    encode_entries,
+    find_shared_files,
+)
 from livehist.model.files import FileRecord, get_fingerprint
 from livehist.model.partitions import list_type_examples
 from livehist.model.queries import QueryOptions
+from livehist.model.view import SharedEventRange
 
 FilesByDataset = dict[str, list[FileRecord]]
+
+# The `content_key` of a selection that only states that its data set had the file when the entries were selected.
+_UNSELECTED_KEY = b"unselected"
 
 
 def parse_friend_names(friends: str | Iterable[str]) -> list[str]:
@@ -25,18 +36,28 @@ def parse_friend_names(friends: str | Iterable[str]) -> list[str]:
     return list(dict.fromkeys(check_target_name("each of friends", name) for name in names))
 
 
+def _add_unselected_files(selections: list[FileSelection], shared_files: SharedFiles) -> list[FileSelection]:
+    datasets = {item.dataset for item in selections}
+    keys = sorted(shared_files.difference(item[:2] for item in selections))
+    return selections + [FileSelection(*key, _UNSELECTED_KEY, NO_ENTRIES) for key in keys if key[0] in datasets]
+
+
 def parse_entries(entries: Iterable[Any]) -> list[FileSelection]:
     if isinstance(entries, SelectedEntries):
-        return entries.selections
-    entries_by_file = defaultdict[tuple[str, str], BitMap](BitMap)
+        return _add_unselected_files(entries.selections, entries.shared_files)
+    entries_by_file, shared_file_sets = defaultdict[tuple[str, str], BitMap](BitMap), dict[int, SharedFiles]()
     try:
-        for dataset, file, start, stop, *_ in [entries] if hasattr(entries, "stop") else entries:
+        for item in [entries] if hasattr(entries, "stop") else entries:
+            dataset, file, start, stop, *_ = item
+            if isinstance(item, SharedEventRange):
+                shared_file_sets[id(item.shared_files)] = item.shared_files
             if not 0 <= operator.index(start) <= operator.index(stop) <= MAX_ENTRY_COUNT:
                 raise ValueError(f"[{start}, {stop}) is not a range of entries")
             entries_by_file[str(dataset), str(file)].add_range(start, stop)
     except (TypeError, ValueError) as error:
         raise InvalidRequestError(f"entries must be a view's EntryList output or EventRanges: {error}") from None
-    return [FileSelection(*key, b"", encode_entries(bitmap)) for key, bitmap in entries_by_file.items()]
+    selections = [FileSelection(*key, b"", encode_entries(bitmap)) for key, bitmap in entries_by_file.items()]
+    return _add_unselected_files(selections, frozenset().union(*shared_file_sets.values()))
 
 
 def _join_entries(name: str, selections: Sequence[FileSelection]) -> BitMap:
@@ -80,6 +101,9 @@ def _refuse_moved_files(dataset: str, unmatched_files: list[FileRecord], omitted
 
 def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSelection]) -> FilesByDataset:
     """Keep the files that have selected entries. In a data set that `selections` do not name, match them by content."""
+    unselected_keys = {item[:2] for item in selections if item.content_key == _UNSELECTED_KEY}
+    selections = [item for item in selections if item.content_key != _UNSELECTED_KEY]
+    shared_files = find_shared_files(files_by_dataset)
     by_name = defaultdict[tuple[str, str], list[FileSelection]](list)
     by_fingerprint = defaultdict[bytes, list[FileSelection]](list)
     for item in selections:
@@ -97,11 +121,21 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             for file in files
         ]
         if is_named and not all(matches):
-            unmatched_files = [file for file, items in zip(files, matches, strict=True) if not items]
+            unmatched_files = [
+                file
+                for file, items in zip(files, matches, strict=True)
+                if not items and (dataset, file.name) not in unselected_keys
+            ]
             _refuse_moved_files(dataset, unmatched_files, omitted_items)
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
         examples = list(list_type_examples(files, result[dataset])) or ([] if result[dataset] else files[:1])
         result[dataset] += [replace(file, entries=NO_ENTRIES) for file in examples]  # See also `empty_inputs`.
+        kept_names = {file.name for file in result[dataset]}
+        result[dataset] += [
+            replace(file, entries=NO_ENTRIES)
+            for file in files
+            if (dataset, file.name) in shared_files and file.name not in kept_names
+        ]
         matched_keys.update((item.dataset, item.file) for items in matches for item in items)
         has_unmatched_file |= not is_named and not all(matches)
     matched_datasets = {dataset for dataset, _ in matched_keys}

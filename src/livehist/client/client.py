@@ -51,7 +51,7 @@ from livehist.model.message import Done, Message
 from livehist.model.metadata import decode_metadata
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
-from livehist.model.view import EventRange
+from livehist.model.view import EventRange, iter_event_ranges
 from livehist.outputs.kernels.object_code import KernelGroup, compile_in_background
 from livehist.transport.interface import Response
 
@@ -250,7 +250,7 @@ class Client:
         origin = _get_origin(info := self.get_dataset(name))
         sources = [replace(info, name=source, manifest_blob=blob) for source, blob in origin.sources.items()]
         plan = self._plans.load_plan(PlanKey.from_query(sources, msgspec.convert(origin.options, QueryOptions)))
-        return [EventRange(*fields) for fields in plan.list_ranges(plan.all_chunks)]
+        return list(iter_event_ranges(plan.list_ranges(plan.all_chunks), plan.shared_files))
 
     def read_events(self, entries: Iterable[Any], columns: str | Iterable[str] | None = None) -> Any:
         """Return an awkward array with `columns`, by default all, of the events in `entries`, in sequential order.

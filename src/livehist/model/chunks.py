@@ -17,7 +17,16 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
-from livehist.model.entries import MAX_ENTRY_COUNT, NO_ENTRIES, encode_entries, list_entries, list_ranges, slice_entries
+from livehist.model.entries import (
+    MAX_ENTRY_COUNT,
+    NO_ENTRIES,
+    SharedFiles,
+    encode_entries,
+    find_shared_files,
+    list_entries,
+    list_ranges,
+    slice_entries,
+)
 from livehist.model.files import FileRecord
 from livehist.model.partitions import PartitionTypes, infer_partition_types
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks, sample_events
@@ -179,6 +188,7 @@ class ChunkPlan:
         version: int = PLAN_VERSION,
         empty_files: bool = False,
     ) -> None:
+        self._all_files_by_dataset = dict(files_by_dataset)
         self._partition_types = {name: infer_partition_types(files) for name, files in files_by_dataset.items()}
         files_by_dataset = {
             name: [file for file in files if file.entries != NO_ENTRIES] for name, files in files_by_dataset.items()
@@ -222,6 +232,11 @@ class ChunkPlan:
     @cached_property
     def chunks_by_dataset(self) -> dict[str, BitMap]:
         return {name: BitMap() for name in self._dataset_names} | self._group_chunks(list(zip(self._datasets)))
+
+    @cached_property
+    def shared_files(self) -> SharedFiles:
+        """Includes the files of which no entry is read."""
+        return find_shared_files(self._all_files_by_dataset) if len(self._dataset_names) > 1 else frozenset()
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = np.asarray(indexes.to_array())

@@ -2,11 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 from pyroaring import BitMap
 
-from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, encode_entries, list_ranges
-from livehist.model.view import EventRange
+from livehist.model.entries import MAX_ENTRY_COUNT, FileSelection, SharedFiles, encode_entries, list_ranges
+from livehist.model.view import EventRange, iter_event_ranges
 
 
 class StoredRows(dict[str, int]):
@@ -20,6 +21,8 @@ class StoredRows(dict[str, int]):
 class SelectedEntries:
     """The union of `selections`. Its length is the number of events, and iteration yields them as `EventRange`s."""
 
+    shared_files: SharedFiles = frozenset()  # Of the query that has selected the entries.
+
     def __init__(self, selections: Iterable[tuple[str, str, bytes, bytes]]) -> None:
         entries_by_file = defaultdict[tuple[str, str, bytes], BitMap](BitMap)
         for dataset, file, content_key, entries in selections:
@@ -31,9 +34,12 @@ class SelectedEntries:
         return self._event_count
 
     def __iter__(self) -> Iterator[EventRange]:
-        for dataset, file, _, entries in self.selections:
-            for start, stop in list_ranges(entries, 0, MAX_ENTRY_COUNT):
-                yield EventRange(dataset, file, start, stop)
+        ranges = (
+            (dataset, file, start, stop)
+            for dataset, file, _, entries in self.selections
+            for start, stop in list_ranges(entries, 0, MAX_ENTRY_COUNT)
+        )
+        return iter_event_ranges(ranges, self.shared_files)
 
     def __eq__(self, other: object) -> bool:
         """Files are compared by their content, since `run_local` may give them other names."""
@@ -44,3 +50,12 @@ class SelectedEntries:
 
     def _list_contents(self) -> list[tuple[bytes, BitMap]]:
         return [(item.content_key, BitMap.deserialize(item.entries)) for item in self.selections]
+
+
+def assign_shared_files(outputs: Any, shared_files: SharedFiles) -> None:
+    """Set `shared_files` of each `SelectedEntries` in the nested dicts of `outputs`."""
+    if isinstance(outputs, SelectedEntries):
+        outputs.shared_files = shared_files
+    elif isinstance(outputs, dict):
+        for value in outputs.values():
+            assign_shared_files(value, shared_files)

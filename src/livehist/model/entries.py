@@ -1,13 +1,20 @@
 """Selections of single entries, as `EntryList` returns them and `entries=` takes them."""
 
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from livehist.model.files import FileRecord
+
 MAX_ENTRY_COUNT = 2**32 - 1  # Of a file, for a bitmap to hold its entries.
-NO_ENTRIES = BitMap().serialize()  # A file with this selection only determines the types of partition columns.
+# A file with this selection only determines the types of partition columns, or is among the `SharedFiles`.
+NO_ENTRIES = BitMap().serialize()
+
+SharedFiles = frozenset[tuple[str, str]]  # (data set, logical name) of the files that are in several data sets.
 
 
 class FileSelection(NamedTuple):
@@ -17,6 +24,21 @@ class FileSelection(NamedTuple):
     file: str
     content_key: bytes
     entries: bytes
+
+
+def find_shared_files(files_by_dataset: Mapping[str, Sequence[FileRecord]]) -> SharedFiles:
+    """Return the files whose name or fingerprint occurs in several data sets."""
+    datasets_by_key = defaultdict[str | bytes, set[str]](set)
+    for dataset, files in files_by_dataset.items():
+        for file in files:
+            datasets_by_key[file.name].add(dataset)
+            datasets_by_key[file.fingerprint].add(dataset)
+    return frozenset(
+        (dataset, file.name)
+        for dataset, files in files_by_dataset.items()
+        for file in files
+        if len(datasets_by_key[file.name]) > 1 or len(datasets_by_key[file.fingerprint]) > 1
+    )
 
 
 def encode_entries(entries: BitMap) -> bytes:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk, ChunkPlan
+from livehist.model.entries import SharedFiles
 from livehist.model.html import format_table
 from livehist.model.queries import QueryInfo
 
@@ -26,6 +27,25 @@ class EventRange(NamedTuple):
     file: str
     start: int
     stop: int
+
+
+class SharedEventRange(EventRange):
+    """A range of one of the `shared_files` of its query. `entries=` needs those to detect a moved file."""
+
+    shared_files: SharedFiles = frozenset()
+
+    def __repr__(self) -> str:
+        return repr(EventRange(*self))
+
+
+def iter_event_ranges(ranges: Iterable[tuple[str, str, int, int]], shared_files: SharedFiles) -> Iterator[EventRange]:
+    for fields in ranges:
+        if fields[:2] in shared_files:
+            item = SharedEventRange(*fields)
+            item.shared_files = shared_files
+            yield item
+        else:
+            yield EventRange(*fields)
 
 
 class MissingRange(NamedTuple):
@@ -139,7 +159,7 @@ class View:
 
     @cached_property
     def coverage(self) -> list[EventRange]:
-        return [EventRange(*fields) for fields in self._plan.list_ranges(self._covered_chunks)]
+        return list(iter_event_ranges(self._plan.list_ranges(self._covered_chunks), self._plan.shared_files))
 
     @cached_property
     def missing(self) -> list[MissingRange]:

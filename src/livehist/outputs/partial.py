@@ -1,9 +1,11 @@
 """Coverage together with the outputs of exactly those chunks."""
 
 import contextlib
+import functools
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import Any
 
 from pyroaring import BitMap
 
@@ -11,6 +13,7 @@ from livehist.errors import LivehistError, OutputError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import Buffer
 from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
+from livehist.model.derived_values import assign_shared_files
 from livehist.model.queries import QueryInfo
 from livehist.model.view import View
 from livehist.outputs.arrays.segmented import SegmentedArray
@@ -69,8 +72,9 @@ class Partial:
         return self.byte_count - _count_segment_bytes(self.outputs.root)
 
     def build_view(self, info: QueryInfo, plan: ChunkPlan, missing_chunks_by_reason: Mapping[str, BitMap]) -> View:
+        build_outputs = functools.partial(_build_user_outputs, self.outputs, plan)
         return View(
-            info, plan, self.coverage, missing_chunks_by_reason, self.outputs.to_user, self.splits, self.moments.to_user
+            info, plan, self.coverage, missing_chunks_by_reason, build_outputs, self.splits, self.moments.to_user
         )
 
     def encode(self, *, dense: bool = False) -> list[Buffer]:
@@ -88,6 +92,13 @@ class Partial:
         """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
         coverage, root, splits, moments_root, derived = decode_partial(buffer)
         return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived)
+
+
+def _build_user_outputs(outputs: Outputs, plan: ChunkPlan) -> Any:
+    result = outputs.to_user()
+    if plan.shared_files:
+        assign_shared_files(result, plan.shared_files)
+    return result
 
 
 def _count_segment_bytes(node: AnyNode | None) -> int:
