@@ -9,8 +9,19 @@
   wrong values with zlib, LZMA or LZ4. With zstd 1,927 did, since ROOT and uproot write it without a checksum; neither has an
   uncompressed basket. The checksums of RNTuple and Parquet pages are verified where they exist.
 - **No fix exists** without any earlier checksum. The corrupt file is a valid file with other values, from which ROOT reads those too.
-- **Rejected:** Hashing in `submit`. The hash would confirm whatever the query is about to read, so it protects only
-  later queries, which is what a registration is for. It would read every branch of every file before the first view.
+- **Tried:** Hashing in `submit` (`ScanDepth.CONTENT` in `ClusterScan.resolve_files`), on uncompressed files of 200 MB with 50
+  branches, whose HTTP server changed one value and kept its ETag:
+
+  | Query of one branch | Without hashing | With hashing |
+  | --- | --- | --- |
+  | First, of a corrupt file | Wrong sum, 5.3 MB read | The same wrong sum, 209.9 MB read |
+  | First, with `max_events=1000` | 2.1 MB read | 206.7 MB read |
+  | Second, of a file that became corrupt in between | Wrong sum | Incomplete |
+
+  The hash confirms whatever the query is about to read, so it protects only later queries, which is what a registration
+  is for. Without one, nothing has confirmed a content, and the result equals a single-machine run on the present file.
+  The change was undone as worse than the bug: every `Runner` call names unregistered files, and a trial of 1,000 events on a fileset
+  of 40 TB would first transfer all of it.
 - **Tried:** A second model objected that servers often store a checksum of the whole file. On XRootD 5.5.3, the default
   configuration refuses the query. With `xrootd.chksum adler32`, and equal sizes and modification times:
 
