@@ -81,3 +81,45 @@ async def test_drain_continues_if_its_worker_leaves_the_site_during_a_poll():
     site = mock.Mock(capacity=Capacity("site", {"a": 0}, {}, incarnations_by_worker={"a": "1"}))
     table = WorkerTable(mock.AsyncMock(), mock.Mock(call=call), {"site": site}, mock.Mock())
     assert await table.drain_node("a") is False
+
+
+async def poll_drain(find_drain_error, expects_nodes, poll_seconds=0.25, restart_drain=None):
+    """Return after 1,000 polls, unless the drain fails."""
+    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
+    derived._update_machine = mock.Mock()
+    derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
+    derived._machine.restart_drain.side_effect = restart_drain
+    derived._machine.placement.diversity = Diversity(copy_count=2)
+    for _ in range(1000):
+        await derived.is_drained("a", expects_nodes())
+        await asyncio.sleep(poll_seconds)
+
+
+@pytest.mark.parametrize("return_seconds", [20, 1000])
+@run_with_virtual_clock
+async def test_full_disks_fail_no_drain_before_a_restarting_node_was_tried(return_seconds):
+    def find_drain_error(root):
+        has_tried_node = max(restart_times) >= start_time + return_seconds
+        return None if has_tried_node else "[Errno 28] No space left on device"
+
+    start_time, restart_times = get_time(), []
+    drain = poll_drain(
+        find_drain_error,
+        expects_nodes=lambda: get_time() < start_time + return_seconds,
+        restart_drain=lambda root, now: restart_times.append(now),
+    )
+    if return_seconds < MAX_ABSENCE_SECONDS:
+        await drain
+        assert len(restart_times) == 2
+    else:
+        with pytest.raises(InvalidRequestError, match="No space left"):
+            await drain
+        assert get_time() - start_time == pytest.approx(MAX_ABSENCE_SECONDS, abs=1)
+
+
+@run_with_virtual_clock
+async def test_drain_with_slow_polls_fails_at_its_deadline():
+    start_time = get_time()
+    with pytest.raises(InvalidRequestError, match="not listed"):
+        await poll_drain(lambda root: "a node has not listed its files", lambda: False, poll_seconds=5)
+    assert get_time() - start_time == pytest.approx(MAX_ABSENCE_SECONDS, abs=5)

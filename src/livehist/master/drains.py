@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.errors import DiskFullError, InvalidRequestError, NotFoundError, NotLeaderError, UnavailableError
+from livehist.master.derived.manager import MAX_DRAIN_POLL_SECONDS
 from livehist.master.workers import REATTACH_TIMEOUT_SECONDS, WorkerTable
 from livehist.model.node_messages import GetMasterState, MasterState
 from livehist.storage.blobs.names import sum_blob_bytes
@@ -16,7 +17,6 @@ from livehist.transport.interface import Network
 
 MIN_AVAILABLE_BYTES = 1 << 20
 PEER_TIMEOUT_SECONDS = 300.0  # Without progress. A peer may be rebooting, or rejoining.
-MAX_POLL_GAP_SECONDS = 30.0  # A later request belongs to a new drain.
 
 
 class _Wait(NamedTuple):
@@ -92,7 +92,7 @@ class Drains:
     def _record_wait(self, name: str, remaining_counts: tuple[int, int], cause: str) -> None:
         """Raise `InvalidRequestError` once `remaining_counts` have not fallen for `PEER_TIMEOUT_SECONDS`."""
         wait, now = self._waits.pop(name, None), get_time()
-        if wait is None or remaining_counts < wait.remaining_counts or now > wait.polled_at + MAX_POLL_GAP_SECONDS:
+        if wait is None or remaining_counts < wait.remaining_counts or now > wait.polled_at + MAX_DRAIN_POLL_SECONDS:
             wait = _Wait(remaining_counts, now + PEER_TIMEOUT_SECONDS, now)
         if now >= wait.deadline:
             raise InvalidRequestError(f"{name} is not drained, since {cause}; remove the cause, and drain it again")

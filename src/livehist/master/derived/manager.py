@@ -47,7 +47,7 @@ from livehist.tasks import TaskSet, get_time, run_all
 TICK_SECONDS = 0.5
 COPIES_PER_PAIR = 8  # Concurrent ones between two nodes. Each takes several round trips.
 MAX_REPAIR_SECONDS = 10.0  # No copy starts later, since nodes may have returned or left.
-MAX_DRAIN_POLL_SECONDS = 2.0  # A later request belongs to a new drain.
+MAX_DRAIN_POLL_SECONDS = 30.0  # A later request belongs to a new drain.
 MAX_INLINE_FILE_COUNT = 2000  # An audit takes about 50 microseconds per file.
 
 logger = logging.getLogger(__name__)
@@ -64,7 +64,7 @@ def _log_failure(action: str, errors: list[str] | None = None) -> Iterator[None]
 
 
 def _is_lack_of_space(error: str) -> bool:
-    """No outage explains that answer of a store. Only the text of its `OSError` reaches the leader."""
+    """Only the text of its `OSError` reaches the leader."""
     return any(f"[Errno {number}]" in error for number in (errno.ENOSPC, errno.EDQUOT))
 
 
@@ -86,6 +86,7 @@ class DerivedManager:
         self._error_deadlines: dict[
             str, float
         ] = {}  # By root: until then, a brief outage can explain its drain's error.
+        self._waiting_roots: set[str] = set()  # At their drain's last poll, another node was expected back.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
@@ -100,7 +101,7 @@ class DerivedManager:
     async def is_drained(self, name: str, expects_nodes: bool = False) -> bool:
         """Return whether no data set and no resumable query needs a file of `name`. Raise if they cannot move.
 
-        With `expects_nodes`, other nodes may be restarting, so a lack of nodes must last to be an error.
+        With `expects_nodes`, other nodes may be restarting, so a lack of nodes or space must last to be an error.
         """
         state: asyncio.Future[bool | str] = asyncio.get_running_loop().create_future()
         self._steps.add_step(lambda now: state.set_result(self._poll_drain(name, now, expects_nodes)))
@@ -116,6 +117,12 @@ class DerivedManager:
             machine.restart_drain(root, now)
             self._drain_deadlines[root] = now + MAX_ABSENCE_SECONDS
             self._error_deadlines.pop(root, None)
+        if expects_nodes:
+            self._waiting_roots.add(root)
+        elif root in self._waiting_roots:  # The nodes that have returned may have space.
+            self._waiting_roots.remove(root)
+            if now < self._drain_deadlines[root]:  # A node that keeps restarting must not extend the drain.
+                machine.restart_drain(root, now)
         if not machine.is_needed(root):
             return True
         if machine.holds_files(root) and machine.placement.diversity.copy_count < MIN_COPY_COUNT:
@@ -127,8 +134,10 @@ class DerivedManager:
             machine.restart_drain(root, now)  # Audits that fail for lack of nodes do not count.
         elif not (error := machine.find_drain_error(root)):
             self._error_deadlines.pop(root, None)
-        elif _is_lack_of_space(error) or now >= self._error_deadlines.setdefault(root, now + MAX_ABSENCE_SECONDS):
-            return f"{name} is not drained, since {error}; remove the cause, and drain it again"
+        else:
+            deadline = self._error_deadlines.setdefault(root, now + MAX_ABSENCE_SECONDS)
+            if now >= deadline or (_is_lack_of_space(error) and not expects_nodes):
+                return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
         return False
 
