@@ -8,4 +8,4 @@
   workers had booted, and there everything that it confirms is lost. The message names the worker and both remedies.
 - **Rejected:** Serving if a node has known an earlier term of this metadata. One restart of the master on its empty
   mount point makes that true, and a restart is what an operator tries first.
-- **Test:** `tests/unit/test_site_identity.py` has both sides of the limit.
+- **Test:** `tests/unit/test_site_identity.py` has both sides of the limit, and this case as an expected failure.

@@ -50,6 +50,19 @@ def test_foreign_worker_is_ignored_and_reported_until_it_has_no_id():
     asyncio.run(check_worker())
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-moved_workers_stop_healthy_cluster.md")
+def test_cluster_serves_while_half_of_its_workers_are_foreign():
+    async def check_cluster():
+        site, sites = SiteIdentity(IdentityFile()), ForeignSites()
+        send_directive(site, "first")
+        assert site.accept_report(build_report("own", cluster_id="ours"))
+        assert not site.accept_report(build_report("moved", cluster_id="theirs"))
+        assert sites.accept_report(take_report(site), "ours")
+        sites.check_minority(own_worker_count=1)
+
+    asyncio.run(check_cluster())
+
+
 def test_worker_keeps_an_unknown_token_until_a_leader_has_saved_its_check():
     async def check_tokens():
         site, report = SiteIdentity(IdentityFile()), build_report("worker", cluster_id="ours", term_token="lost")
