@@ -372,8 +372,11 @@ class DerivedMachine:
     def _take_surplus(self, query_id: str, audit: Audit) -> dict[str, list[str]]:
         known_names, has_record = self._files_by_query[query_id].known_names, audit.inventory.has_record
         surplus = audit.take_surplus(lambda name: name in known_names or self._has_job(parse_job_tag(name), has_record))
-        if names := audit.list_unreferenced_names():
-            logger.warning("keeping %d derived files of query %s, whose job this metadata lacks", len(names), query_id)
+        if count := len(audit.list_unreferenced_names()):
+            if has_record or audit.files:  # The operator's remedy for the other message would delete those too.
+                logger.warning("%d unknown derived files stay beside the needed ones of query %s", count, query_id)
+            else:
+                logger.warning("keeping %d derived files of query %s, whose job this metadata lacks", count, query_id)
         return surplus
 
     def _request_audit(self, query_id: str, time: float) -> None:
