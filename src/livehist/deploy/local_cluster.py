@@ -16,6 +16,7 @@ from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import read_settings
 from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, SiteNodeConfig, resolve_location
 from livehist.deploy.config_directory import ConfigDirectory
+from livehist.deploy.earlier_workers import list_needed_workers
 from livehist.deploy.files import lock_state_directory
 from livehist.deploy.local_plan import LocalPlanner
 from livehist.deploy.node_group import Node, NodeGroup
@@ -206,6 +207,13 @@ class LocalCluster:
         configs += (
             self._planner.build_worker(site, self._slots_per_worker, location, self.execution_log_directory)
             for site, location in workers
+        )
+        directories = [
+            item["derived_directory"] for item in self._node_settings.values() if item.get("derived_directory")
+        ]
+        configs += (
+            self._planner.build_worker(site, self._slots_per_worker, None, self.execution_log_directory)
+            for site in list_needed_workers(configs, self.state_directory, directories)
         )
         self._planner.add_routes(configs)
         self._config_directory.write_client_settings(masters[0])

@@ -25,6 +25,10 @@ from livehist.system.hash_secret import get_hash_secret
 from livehist.transport.addresses import join_address, split_address
 
 
+def build_worker_name(site: str, index: int) -> str:
+    return f"worker-{site}-{index}"
+
+
 class LocalPlanner:
     """Build the masters first, then the sub-masters, then the workers."""
 
@@ -80,7 +84,7 @@ class LocalPlanner:
     def build_worker(
         self, site: str, slot_count: int, local_location: str | None, execution_log_directory: Path | None
     ) -> WorkerConfig:
-        name = f"worker-{site}-{self._worker_count_by_site[site]}"
+        name = build_worker_name(site, self._worker_count_by_site[site])
         self._worker_count_by_site[site] += 1
         return WorkerConfig(
             **self._allocate_node("worker", name, site),
