@@ -47,6 +47,8 @@ Each row was admitted at 188a457, or found there by reading. The other broken pr
 | A drain returns although a full master cannot store the new manifest | Not a loss: the copies exist, and audits find them by their names. A drain waits if the old manifest names no remaining copy. |
 | A flipped bit in `cluster-id.json` | Fixed: it made the node foreign. Version 2 has a checksum (`tests/unit/test_site_identity.py`). |
 | A removed master that still runs | `cluster init` refuses to remove a member. A sole master was copied to another host while its original ran on. The copy served every data set that it knew, and kept the files of the others. The original had no site, so its queries did not start and its deletion removed no file; it cannot know of its successor. With an external etcd it [is fenced](bug-moved_external_etcd_master_skips_disk_check.md). |
+| Growing a sole master of an external etcd to three during the upgrade | No deadlock on real processes, from 188a457's state: with the new masters first, with all at once, and with the old one moved too. Each served the earlier result. In the last case, a new master that starts before the moved one exits with a message, and starts afterwards. |
+| A drain beside a restarting node, and with slow polls | Fixed: [the first](bug-drain_fails_while_node_with_space_restarts.md), and [the second](bug-slow_polls_keep_drain_from_failing.md). |
 | Workers do not store the cluster ID | [Fixed](bug-empty_master_and_submaster_serve_as_new_cluster.md). Reading that code also showed [a loss after a restore](bug-restored_master_and_submaster_delete_later_skim.md). |
 
 The tests of the retention clock and of evicted requests were run against seven mutations of those fixes. One survived: an
