@@ -80,16 +80,6 @@ def test_set_of_objects_that_a_function_builds_has_the_order_of_the_client(proje
     assert project.compute_outputs(analysis) == analysis(None) * 3
 
 
-@pytest.mark.xfail(strict=True, reason="behaviors are part of the pickle, which is loaded after the modules")
-def test_import_of_a_module_may_use_a_behavior_of_the_script(project):
-    project.write_file(
-        "beam.py", "import awkward\nX = awkward.zip({'rho': [1.0], 'phi': [0.0]}, with_name='Vector2D').x"
-    )
-    script = "import livehist, vector; vector.register_awkward(); import beam; "
-    script += "print(livehist.run_local(lambda _: float(beam.X[0]), 'events.root').outputs)"
-    assert subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=200).stdout == b"1.0\n"
-
-
 @pytest.mark.xfail(
     strict=True, reason="an attribute that __getstate__ omits may be a credential or describe a resource"
 )

@@ -269,6 +269,31 @@ def test_generic_function_of_a_cell_keeps_its_implementations(project):
     assert project.compute_outputs(analysis) == 9
 
 
+@pytest.mark.parametrize(
+    "registration",
+    [
+        "import vector; vector.register_awkward()",
+        "import mixins; awkward.behavior.update(mixins.behavior)",
+        "awkward.behavior['*', 'Vector2D'] = type('Vectors', (awkward.Array,), {'x': property(lambda self: self.rho)})",
+    ],
+)
+def test_import_of_a_module_may_use_a_behavior_of_the_script(project, registration):
+    source = "import awkward\nclass Vectors(awkward.Array): x = property(lambda self: self.rho)\n"
+    project.write_file("mixins.py", source + "behavior = {('*', 'Vector2D'): Vectors}")
+    project.write_file("registry.py", "NAMES = []")
+    source = "import awkward, registry\nregistry.NAMES.append('beam')\nSCALE = 1\n"
+    source += "X = awkward.zip({'rho': [2.0], 'phi': [0.0]}, with_name='Vector2D').x\n"
+    project.write_file("beam.py", source + "@awkward.mixin_class(awkward.behavior)\nclass Beam: pass")
+    source = f"""
+        import awkward
+        {registration}
+        import beam, registry
+        beam.SCALE = 3
+        result = run_query(lambda _: [float(beam.X[0]) * beam.SCALE, *registry.NAMES], chunk_size=15)
+    """
+    assert run_script(project, source) == [6.0, "beam"] * 2
+
+
 def test_modules_of_a_withheld_directory_are_listed(project):
     project.write_file("plugins/muon.py")
     analysis = project.load_cell(

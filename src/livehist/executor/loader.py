@@ -86,7 +86,7 @@ class AnalysisLoader:
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
-        self._pickled_layouts = environment.pickled_layouts
+        self._pickled_layouts, self._pickled_behaviors = environment.pickled_layouts, environment.pickled_behaviors
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
         self._call_settings, self._process_records = environment.call_settings, list[Record]()
         set_client_digests(environment.generator_digests)
@@ -199,7 +199,7 @@ class AnalysisLoader:
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
         with self.input_guard.tolerate_imports():
-            self._import_check.import_modules()
+            self._import_check.import_modules(self._pickled_behaviors)
         reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
