@@ -334,15 +334,36 @@ def test_many_draws_between_two_queries_keep_their_streams(project):
     assert len(set(run_script(project, source))) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the client's error modes are applied again for each call")
-def test_error_mode_of_a_module_that_a_function_imports_overrides_that_of_the_script(project):
-    project.write_file("quiet.py", "import numpy\nnumpy.seterr(all='ignore')")
+def test_settings_of_a_module_that_a_function_imports_override_those_of_the_script(project, capfd):
+    project.write_file(
+        "quiet.py",
+        """
+        import decimal, numpy, warnings
+        numpy.seterr(divide="ignore")
+        numpy.set_printoptions(precision=3)
+        decimal.getcontext().prec = 5
+        warnings.filterwarnings("ignore", category=UserWarning)
+        warnings.filterwarnings("ignore", category=FutureWarning, append=True)
+        """,
+    )
     source = """
-        import numpy
+        import decimal, numpy, warnings
         numpy.seterr(all="raise")
+        numpy.set_printoptions(precision=2, sign="+")
+        decimal.getcontext().prec = 4
+        warnings.simplefilter("ignore", UserWarning)
+        warnings.simplefilter("error")
+        def is_raised(category):
+            try: warnings.warn("text", category)
+            except category: return True
+            return False
         def process(events):
             import quiet
-            return [numpy.geterr()["divide"]]
-        result = run_query(process, chunk_size=10)
+            values = numpy.geterr(), numpy.array([1 / 3]), decimal.Decimal(1) / 3
+            return [*map(str, values), is_raised(UserWarning), is_raised(FutureWarning)]
+        result = run_query(process, chunk_size=10), process(None) * 3
     """
-    assert run_script(project, source) == ["ignore"] * 3
+    actual, expected = run_script(project, source)
+    assert actual == expected
+    assert expected[1:5] == ["[+0.333]", "0.33333", False, True]
+    assert "imported again" not in capfd.readouterr().err

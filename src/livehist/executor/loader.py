@@ -6,9 +6,8 @@ import importlib.util
 import linecache
 import pickle
 import sys
-import warnings
 from collections.abc import Callable, Container, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
 from types import ModuleType
@@ -39,7 +38,7 @@ from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
-from livehist.shipping.process_settings import apply_call_settings, raises_warnings
+from livehist.shipping.process_settings import CallSettings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 
@@ -88,7 +87,7 @@ class AnalysisLoader:
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
         self._pickled_layouts, self._pickled_behaviors = environment.pickled_layouts, environment.pickled_behaviors
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
-        self._call_settings, self._process_records = environment.call_settings, list[Record]()
+        self._call_settings, self._process_records = CallSettings(environment.call_settings), list[Record]()
         set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
@@ -105,7 +104,7 @@ class AnalysisLoader:
 
         def call_analysis(events: Any) -> Any:
             unchanged_records = [record for record in self._process_records if not record.has_changed()]
-            with apply_call_settings(self._call_settings), ExitStack() as restorations:
+            with self._call_settings.apply_settings(), ExitStack() as restorations:
                 for record in filter(lambda record: record.has_changed(), unchanged_records):  # No change of a chunk.
                     restorations.callback(setattr, record, "saved", record.saved)
                     record.saved = record.read_contents()
@@ -271,8 +270,7 @@ class AnalysisLoader:
         snapshot = self.snapshot
         earlier_changes, random_state = snapshot.read_changes(), pickle.dumps(get_global_state())
         generator_count = len(snapshot.list_generators())
-        # The client may have imported the module before it turned warnings into errors.
-        with warnings.catch_warnings(action="ignore") if raises_warnings(self._call_settings) else nullcontext():
+        with self._call_settings.adopt_import_settings(name in self._import_hook.shipped_names):
             yield
         for record, contents in snapshot.read_changes().items():
             if record not in earlier_changes:
