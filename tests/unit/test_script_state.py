@@ -139,6 +139,43 @@ def test_later_call_of_seed_without_an_argument_leaves_toys_distinct(project):
     assert len(set(run_script(project, source))) == 2
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "random.seed(seed); numpy.random.seed([seed, 7])",
+        "random.seed(f'toy {seed}'); numpy.random.seed(seed); random.random(), numpy.random.random()",
+        "seeding.seed_all(seed)",
+    ],
+)
+def test_any_seed_counts_beside_a_call_without_an_argument(project, statement):
+    source = "import numpy as np, random\ndef seed_all(seed): np.random.seed(seed), random.seed(seed)"
+    project.write_file("seeding.py", source)
+    source = f"""
+        import numpy, random, seeding
+        result = []
+        for seed in (1, 2, 1):
+            {statement}
+            result.append(run_query(lambda _: [numpy.random.random(), random.random()]))
+        random.seed()
+    """
+    first, second, third = run_script(project, source)
+    assert (first, len({*first, *second})) == (third, 4)
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["def main(): random.seed(), numpy.random.seed(), random.random(), numpy.random.random(700)", "main()"],
+        ["numpy.random.seed(1), random.seed(1)", "numpy.random.seed(), random.seed()"],
+    ],
+)
+def test_entropy_of_the_script_does_not_select_the_streams(project, statements):
+    source = "process = lambda _: [numpy.random.random(), random.random()]\nresult = [run_query(process)]\n"
+    source += "random.random(), numpy.random.random(700)\nresult.append(run_query(process))"
+    expected = run_script(project, f"import numpy, random\n{source}")
+    assert run_script(project, "\n".join(["import numpy, random", *statements, source])) == expected
+
+
 def test_short_string_beside_globals_selects_no_global(project):
     analysis = project.load_cell(
         "api_token, cut_n = 'example-value', 1\nprocess = lambda _: globals()['cut_' + str('n')]"
@@ -300,19 +337,6 @@ def test_modules_of_a_withheld_directory_are_listed(project):
         "import pkgutil\nprocess = lambda _: [m.name for m in pkgutil.iter_modules(['plugins'])]"
     )
     assert project.compute_outputs(analysis) == ["muon"] * 3
-
-
-@pytest.mark.xfail(strict=True, reason="the state of `random` does not show whether a seed or entropy has set it")
-def test_seed_of_random_counts_beside_a_call_without_an_argument(project):
-    source = """
-        import random
-        result = []
-        for seed in (1, 2):
-            random.seed(seed)
-            result.append(run_query(lambda _: random.random()))
-        random.seed()
-    """
-    assert len(set(run_script(project, source))) == 2
 
 
 @pytest.mark.xfail(strict=True, reason="a worker does not have the arguments, so it cannot tell that one is absent")

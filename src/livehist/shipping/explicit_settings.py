@@ -3,6 +3,7 @@
 import ast
 import builtins
 import dis
+import itertools
 import random
 import sys
 import traceback
@@ -11,7 +12,7 @@ from inspect import getattr_static
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler, list_code_names
 
@@ -31,7 +32,7 @@ class Setting(NamedTuple):
     name: str
     is_call: bool = False
     is_statement: bool = False  # A call whose result is discarded.
-    has_arguments: bool = True  # Known only for a statement.
+    has_arguments: bool = True
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -54,7 +55,7 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
             )
         case ast.Call(func=ast.Name() | ast.Attribute() as callee):
             owner, _, name = ast.unparse(callee).rpartition(".")
-            yield Setting(scope, owner, name, is_call=True)
+            yield Setting(scope, owner, name, is_call=True, has_arguments=bool(node.args or node.keywords))
         case ast.Assign(value=value) | ast.AnnAssign(value=value) if value and _is_set(value):
             for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
                 for item in getattr(target, "elts", [target]):
@@ -104,6 +105,16 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
     return {name for name in names if name.removeprefix(".") not in read_names}
 
 
+def _may_pass_arguments(outer_code: CodeType, name: str) -> bool:
+    """Return whether the code uses the global or attribute `name` other than to call it without arguments."""
+    codes = iter_code_objects(outer_code)
+    instructions = (item for code in codes for item in dis.get_instructions(code) if item.opname != "PUSH_NULL")
+    return any(
+        item.opcode in dis.hasname and item.argval == name and not ("CALL" in following.opname and following.arg == 0)
+        for item, following in itertools.pairwise(instructions)
+    )
+
+
 class ScriptCalls:
     """What the script does other than calling the analysis: its `settings`, and the user's `code` that it may run.
 
@@ -145,6 +156,11 @@ class ScriptCalls:
 
     def has_call_without_arguments(self, name: str) -> bool:
         return any(setting.name == name and not setting.has_arguments for setting in self.settings)
+
+    def may_pass_arguments(self, name: str) -> bool:
+        """Return whether the script or its `code` may call a function `name` with arguments."""
+        calls = (setting for setting in self.settings if setting.is_call and setting.name == name)
+        return any(call.has_arguments for call in calls) or any(_may_pass_arguments(code, name) for code in self.code)
 
     def list_explicit_names(self, strings: Container[str]) -> list[str]:
         """Return those of `strings` that the script assigns, directly or through a setter.

@@ -4,7 +4,7 @@ import hashlib
 import random
 import threading
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from livehist.shipping.explicit_settings import ScriptCalls
 
 _BLOCK_WORD_COUNT, _MAX_BLOCK_COUNT = 1 << 18, 100
 _COMPARED_WORD_COUNT = 8
+_MAX_SEED_WORD_COUNT = 600  # Entropy has 624.
 
 # By generator, its state at the first submission since it was last seeded: 624 words and a position.
 _first_states: dict[str, Sequence[int]] = {}
@@ -36,10 +37,19 @@ def _is_continuation(first_state: Sequence[int], state: Sequence[int]) -> bool:
     return False
 
 
-def _has_integer_seed(state: Sequence[int]) -> bool:
-    """Return whether nothing was drawn since `np.random.seed` of an integer, which is then the first word."""
-    seeded_state: Any = np.random.RandomState(state[0]).get_state()
-    return bool(list(state[:-1]) == seeded_state[1].tolist())
+def _has_entropy_seed(state: Sequence[int]) -> bool:
+    """Return whether `state` is that of a `seed()` without an argument.
+
+    It inverts the Mersenne Twister's `init_by_array`, which repeats the few words of a seed to fill the state.
+    """
+
+    def scramble_words(words: Any, factor: int) -> Any:
+        return (words[:-1] ^ (words[:-1] >> 30)) * np.uint32(factor)
+
+    words, initial_state = np.array(state[2:-1], np.uint32), cast(Any, np.random.RandomState(19650218).get_state())
+    words = (words[1:] + np.arange(3, 624, dtype=np.uint32)) ^ scramble_words(words, 1566083941)
+    seed_words = words[1:] - (initial_state[1][4:] ^ scramble_words(words, 1664525))
+    return state[0] == 1 << 31 and len(np.unique(seed_words)) > _MAX_SEED_WORD_COUNT
 
 
 def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
@@ -48,6 +58,8 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     A generator does not keep its seed. Its digest stays while the script only draws, so that two queries agree.
     """
     may_use_entropy = calls.has_call_without_arguments("seed")
+    if may_use_entropy and not calls.may_pass_arguments("seed"):
+        return {}
     states: dict[str, Sequence[int]] = {}
     if calls.has_call(random, "seed"):
         states["random"] = random.getstate()[1]
@@ -55,11 +67,8 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     if type(generator) is np.random.MT19937 and generator.seed_seq is None and calls.has_call(np.random, "seed"):
         states["numpy"] = [*generator.state["state"]["key"].tolist(), generator.state["state"]["pos"]]
     with _lock:
-        for name, state in list(states.items()):
-            if name in _first_states and _is_continuation(_first_states[name], state):
-                continue
-            if may_use_entropy and not _has_integer_seed(state):
-                del states[name]
-            else:
+        for name, state in states.items():
+            if name not in _first_states or not _is_continuation(_first_states[name], state):
                 _first_states[name] = state
-        return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in states}
+        names = [name for name in states if not (may_use_entropy and _has_entropy_seed(_first_states[name]))]
+        return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in names}
