@@ -274,7 +274,8 @@ def test_shipped_files_have_the_times_of_the_client(project, key):
         def process(events):
             entries = sorted(os.scandir("models"), key=lambda entry: entry.stat().st_mtime)
             paths = sorted(glob.glob("models/*"), key={key})
-            return [*paths, *map(os.fspath, entries), os.path.getctime("models/a.txt")]
+            descriptions = [repr(entry) for entry in entries if isinstance(entry, os.DirEntry)]
+            return [*paths, *map(os.fspath, entries), *descriptions, os.path.getctime("models/a.txt")]
     """)
     assert project.compute_outputs(analysis, files=["models"]) == analysis(None) * 3
 

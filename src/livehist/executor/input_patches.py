@@ -111,7 +111,9 @@ def _read_status(guard: WithheldInputGuard, path: Any, call: Callable[[], os.sta
 
 
 class _ShippedEntry:
-    """An `os.DirEntry` whose `stat` has the client's times."""
+    """An `os.DirEntry` whose `stat` has the client's times. `isinstance` consults `__class__`."""
+
+    __class__: Any = property(lambda _: os.DirEntry)
 
     def __init__(self, entry: os.DirEntry[Any]) -> None:
         self._entry = entry
@@ -121,6 +123,9 @@ class _ShippedEntry:
 
     def __fspath__(self) -> Any:
         return self._entry.path
+
+    def __repr__(self) -> str:
+        return repr(self._entry)
 
     def stat(self, follow_symlinks: bool = True) -> os.stat_result:
         return os.stat(self._entry.path, follow_symlinks=follow_symlinks)
