@@ -55,6 +55,8 @@ def test_other_thread_constructs_a_shipped_thread_local_object_with_its_argument
     [
         ("CUT = contextvars.ContextVar('cut', default=20)", "CUT.get()", "CUT.set(None)"),
         ("class Local(threading.local): cut = 20\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = None"),
+        ("CUT = contextvars.ContextVar('cut')", "CUT.get(20)", "CUT.set(None)"),
+        ("LOCAL = threading.local()", "getattr(LOCAL, 'cut', 20)", "LOCAL.cut = None"),
     ],
 )
 def test_none_that_overrides_a_default_is_shipped(project, source, expression, change):
