@@ -6,6 +6,6 @@
   and deleted the first files as those of lost attempts.
 - **Fix:** Sub-masters store the token of the last term. A leader whose metadata lacks it discards all earlier terms, so
   their jobs' files are deleted only after it has seen a reference to each.
-- **Cost:** After a restore, the files of earlier jobs' lost attempts stay on disk. A copy taken during a term, which
-  the procedure excludes, is noticed only if another term has followed.
+- **Cost:** After a restore, the files of earlier jobs' lost attempts stay on disk. A copy taken during a term
+  needs [a further fix](bug-older_etcd_snapshot_deletes_later_skim.md).
 - **Test:** `tests/unit/test_history.py`.

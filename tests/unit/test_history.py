@@ -78,3 +78,32 @@ def test_jobs_before_a_term_that_the_metadata_lacks_lose_no_files(monkeypatch):
     records = {}
     monkeypatch.setattr("livehist.master.history.SAVE_INTERVAL_SECONDS", 0)
     asyncio.run(check_restore())
+
+
+def test_backup_from_before_a_checkpoint_of_its_term_loses_no_files(monkeypatch):
+    async def start_term(records):
+        store = build_store(records)
+        store.commit.side_effect = records.update
+        await (history := History(store, "token")).load()
+        return history
+
+    async def check_backups():
+        history = await start_term(records := {})
+        tag, first_token, backup = history.create_job_tag(), history.saved_token, records.copy()
+        history.add_checkpoint()
+        assert history.saved_token == first_token
+        task = asyncio.create_task(history.run())
+        while history.saved_token == first_token:
+            await asyncio.sleep(0)
+        task.cancel()
+        for stored, token, expected in [
+            (records, history.saved_token, True),
+            (backup, first_token, True),
+            (backup, tag.token, True),
+            (backup, history.saved_token, False),
+        ]:
+            (successor := await start_term(stored.copy())).check_term_token(token)
+            assert successor.has_job(tag, has_query_record=True) == expected
+
+    monkeypatch.setattr("livehist.master.history.SAVE_INTERVAL_SECONDS", 0)
+    asyncio.run(check_backups())

@@ -4,7 +4,8 @@ The absence of a record does not show that a file is obsolete: the metadata may 
 backup. So the name of a derived file has the tag of its job, and only a job of this history loses its files.
 
 A job may outlive its term. So if a site has known a term that this history lacks, that term may have saved or published
-any file of an earlier job, and the history starts anew.
+any file of an earlier job, and the history starts anew. The same holds for a checkpoint, which marks the end of a job
+with derived files, since a backup may be taken during a term.
 """
 
 import asyncio
@@ -50,13 +51,14 @@ class History:
         self._store = store
         self._token = secrets.token_hex(4)
         self._index = 0
+        self._checkpoint = self._saved_checkpoint = 0  # Each takes a number from the sequence of this term's jobs.
         self._job_counts = {self._token: 0}  # By token.
         self._discarded_keys: list[str] = []  # Those that are still stored.
 
     @property
     def saved_token(self) -> str:
         """The token for the sites, or none while the next leader would need their previous one to notice a restore."""
-        return "" if self._discarded_keys else self._token
+        return "" if self._discarded_keys else f"{self._token}.{self._saved_checkpoint}"
 
     async def load(self) -> None:
         records = {key: decode(value, _TermRecord) for key, value in (await self._store.get_prefix(PREFIX)).items()}
@@ -77,20 +79,27 @@ class History:
         while True:
             await asyncio.sleep(SAVE_INTERVAL_SECONDS)
             if (count := self._job_counts[self._token]) != saved_count or self._discarded_keys:
-                keys = self._discarded_keys.copy()
+                keys, checkpoint = self._discarded_keys.copy(), self._checkpoint
                 await self._store.commit(dict.fromkeys(keys) | self._encode_record())
                 saved_count, self._discarded_keys = count, self._discarded_keys[len(keys) :]
+                self._saved_checkpoint = checkpoint
 
     def check_term_token(self, token: str) -> None:
-        """`token` is the last one that a site has got from any leader."""
-        if token and token not in self._job_counts and len(self._job_counts) > 1:
-            logger.warning("a site has known a term that this metadata lacks; it may have been restored from a backup")
+        """`token` is the last one that a site has got from any leader. That of an earlier release has no checkpoint."""
+        term_token, _, checkpoint = token.partition(".")
+        is_known = (int(checkpoint) if checkpoint.isdecimal() else 0) <= self._job_counts.get(term_token, -1)
+        if token and not is_known and len(self._job_counts) > 1:
+            logger.warning("a site has known a state that this metadata lacks; it may have been restored from a backup")
             self._discarded_keys += [PREFIX + item for item in self._job_counts if item != self._token]
             self._job_counts = {self._token: self._job_counts[self._token]}
 
     def create_job_tag(self) -> JobTag:
         self._job_counts[self._token] += 1
         return JobTag(self._token, self._job_counts[self._token])
+
+    def add_checkpoint(self) -> None:
+        """Let the sites recognize metadata that lacks the commits so far."""
+        self._checkpoint = self.create_job_tag().number
 
     def has_job(self, tag: JobTag, has_query_record: bool) -> bool:
         """A record of the job's query stands in for a count that its term has not saved."""

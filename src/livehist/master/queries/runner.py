@@ -248,6 +248,8 @@ class QueryRunner:
 
     async def _run_job(self, committer: Committer) -> None:
         await committer.run()
+        if committer.query.state.info.derived_byte_count:
+            self._history.add_checkpoint()
         self._remove_job(committer)
         if not committer.query.status.is_final:
             self._tasks.spawn(self._run_job(self._add_job(committer.query)))
