@@ -147,6 +147,42 @@ def test_value_of_a_secret_option_is_shipped_if_its_name_is_quoted_and_fails_oth
         project.compute_outputs(project.load_cell(source.replace("NAME", "'era'.upper()")))
 
 
+def test_withheld_value_of_a_secret_option_fails_as_a_dict_key(project, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
+    project.write_file("config.py", "import sys\nERA = sys.argv[-1]\ndef get_setting(name): return globals()[name]")
+    source = "import config\ndef process(events): return {'UL' + str(2018): 2}.get(config.get_setting('ERA'), 1)"
+    with pytest.raises(LivehistError, match="could not be shipped"):
+        project.compute_outputs(project.load_cell(source))
+
+
+def test_value_of_a_secret_option_is_shipped_if_a_function_of_a_module_looks_it_up(project, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
+    source = "import sys\nERA = sys.argv[-1]\ndef get_era(): return vars(sys.modules[__name__])['ERA']"
+    project.write_file("config.py", source)
+    analysis = project.load_cell("import config\ndef process(events): return [config.get_era()]")
+    assert project.compute_outputs(analysis) == ["UL2018"] * 3
+
+
+@pytest.mark.parametrize(
+    ("module_statement", "function_statement"),
+    [
+        ("PARAMETERS = {'token': token}", "pass"),
+        ("def get_token(): return globals()['token']", "getattr(events, 'metadata')"),
+        ("", "labels = {'token': 1}\n    getattr(events, 'metadata')"),
+    ],
+)
+def test_secret_option_is_not_sent_for_another_string_with_its_name(
+    project, monkeypatch, module_statement, function_statement
+):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--token", "example-value"])
+    project.write_file("config.py", f"import sys\ntoken = sys.argv[-1]\nSCALE = 2\n{module_statement}")
+    source = f"import config\ndef process(events):\n    {function_statement}\n    return [config.SCALE]"
+    analysis = project.load_cell(source)
+    code, artifacts = build_bundle(analysis)
+    assert not any(b"example-value" in content for content in (repr(code).encode(), *artifacts.values()))
+    assert project.compute_outputs(analysis) == [2] * 3
+
+
 def test_connection_to_another_database_is_refused(project):
     for scale in (1, 2):
         with contextlib.closing(sqlite3.connect(f"{scale}.db")) as connection:

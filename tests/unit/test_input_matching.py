@@ -73,7 +73,7 @@ def test_shared_friend_of_its_owners_skim_is_not_that_of_a_skim_with_the_same_na
 
 
 def test_unqualified_name_is_no_alias_of_another_users_skim():
-    assert list_aliases(describe_skim("user_a/skim"), "user_b") == {"user_a/skim", "user_a::skim"}
+    assert list_aliases(describe_skim("skim"), "user_b") == {"user_a/skim", "user_a::skim"}
 
 
 @pytest.mark.parametrize("dataset", ["skim", "user_a/skim", "user_a::skim"])
@@ -83,7 +83,7 @@ def test_friend_of_a_skim_is_the_newest_under_either_spelling(dataset, sources):
         FriendVersion("f", source, [replace(A, name=name, alignment=(A.content_key, 0))], name)
         for source, name in zip(sources, ("new", "old"), strict=True)
     ]
-    (file,) = ComputedFriend("f", versions, {dataset: list_aliases(describe_skim(dataset), "user_a")}).attach_parts(
+    (file,) = ComputedFriend("f", versions, {dataset: list_aliases(describe_skim("skim"), "user_a")}).attach_parts(
         dataset, [A], {"a": 10}
     )
     assert file.friends[0].file.name == "new"

@@ -218,6 +218,10 @@ class Catalog:
     def get_dataset(self, name: str, user: str) -> DatasetInfo:
         return self._entries.describe_entry(self._entries.resolve_name(name, user), user)
 
+    def get_stored_dataset(self, name: str, user: str) -> DatasetInfo:
+        """Like `get_dataset`, with the name that its owner has given to it."""
+        return self._entries.resolve_name(name, user).info
+
     def get_unregistered_dataset(self, name: str, manifest_blob: str, user: str) -> DatasetInfo:
         """Return a result of `user`'s `ResolveFiles`."""
         info = self._unregistered_by_blob.get(manifest_blob)

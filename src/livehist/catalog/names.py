@@ -110,8 +110,6 @@ class EntryTable(dict[str, CatalogEntry]):
 
 
 def list_aliases(info: DatasetInfo, user: str) -> set[str]:
-    """Return the names that `user` may have given to the data set `info`, which has any one of its names."""
-    prefixes = f"{info.owner}/", f"{info.owner}::"
-    name = next((info.name.removeprefix(prefix) for prefix in prefixes if info.name.startswith(prefix)), info.name)
+    """Return the names that `user` may have given to the data set `info`, which has its stored name."""
     is_unqualified = info.shared_with is None or info.owner == user
-    return {prefix + name for prefix in prefixes} | ({name} if is_unqualified else set())
+    return {f"{info.owner}/{info.name}", f"{info.owner}::{info.name}"} | ({info.name} if is_unqualified else set())

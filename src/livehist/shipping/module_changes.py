@@ -30,10 +30,11 @@ from livehist.shipping.iterated_sets import (
     list_iterated_variables,
     pickle_module_set_orders,
 )
-from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects
+from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
     Variable,
+    find_reflected_names,
     find_used_names,
     iter_variables,
 )
@@ -94,7 +95,10 @@ class ChangedValueThatCannotBePickled:
     def __format__(self, specification: str = "") -> str:
         return str(bool(self))
 
-    __hash__, __str__ = object.__hash__, __format__
+    def __hash__(self) -> int:
+        return bool(self)
+
+    __str__ = __format__
 
 
 class DeletedValue:
@@ -219,14 +223,6 @@ def _list_secret_arguments() -> list[bytes]:
     return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
 
 
-def _is_quoted(name: str, pickler: AnalysisPickler, files: BundleFiles) -> bool:
-    """Return whether the code may pass `name` to `getattr`."""
-    pattern = re.compile(rb"['\"]%s['\"]" % re.escape(name.encode()))
-    sources = (content for path, content in files.contents.items() if path.endswith(".py"))
-    codes = (code for function in pickler.functions for code in iter_code_objects(function.__code__))
-    return any(name in code.co_consts for code in codes) or any(map(pattern.search, sources))
-
-
 def _select_value(variable: Variable, value: Any, is_named: bool, is_quoted: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
     if not (is_named or is_quoted) and _is_command_line(value):
@@ -304,14 +300,15 @@ def find_module_changes(
     changes = ModuleChanges({}, {}, comparison.module_names.copy(), [], {})
     for variable in () if REFLECTION_NAMES.isdisjoint(compared_names) else comparison.other_variables:
         changes.values[variable] = DeletedValue()
+    used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
+    users = [*pickler.functions, *used_values.values()]
+    has_unnamed_changes = any(variable not in used_values for variable in comparison.differences)
+    quoted_names = find_reflected_names(users, module_names) if has_unnamed_changes else set()
     for variable in comparison.differences:
-        is_named = variable.global_name in used_names
-        is_quoted = not is_named and _is_quoted(variable.global_name, pickler, files)
+        is_named, is_quoted = variable.global_name in used_names, variable.global_name in quoted_names
         changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
-    used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
-    users = [*pickler.functions, *used_values.values()]
     own_values = {key: value for key, value in used_values.items() if key not in comparison.library_variables}
     unordered = [
         key for key in list_iterated_variables(own_values, users, has_address_order) if key not in changes.values

@@ -1,5 +1,6 @@
 """The variables of shipped modules, and those among them that an analysis may use."""
 
+import dis
 import enum
 import operator
 import sys
@@ -10,7 +11,7 @@ from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.model_defaults import DEFAULTS_NAME, list_field_class_names, set_model_defaults
 from livehist.shipping.pickling import EVALUATION_NAMES, is_importable, list_code_names
 from livehist.shipping.value_digests import compute_digest, list_members
@@ -109,3 +110,16 @@ def find_used_names(root_names: Iterable[str], values: Mapping[Variable, Any]) -
                 names.update(base.__qualname__.partition(".")[0] for base in (*item.__mro__, type(item)))
                 names.update(list_field_class_names(item))
     return used_names
+
+
+def find_reflected_names(values: list[Any], shipped_names: Container[str]) -> set[str]:
+    """Return the strings on each line with one of `REFLECTION_NAMES`, in the user's functions that `values` reach."""
+    functions = (item for item in list_reachable_objects(values) if is_user_function(item, shipped_names))
+    names = set[str]()
+    for code in (code for function in functions for code in iter_code_objects(function.__code__)):
+        instructions = [] if REFLECTION_NAMES.isdisjoint(code.co_names) else list(dis.get_instructions(code))
+        operands = [(item.positions and item.positions.lineno, item.opcode, item.argval) for item in instructions]
+        lines = {line for line, opcode, value in operands if opcode in dis.hasname and value in REFLECTION_NAMES}
+        constants = (value for line, opcode, value in operands if opcode in dis.hasconst and line in lines)
+        names.update(value for value in constants if type(value) is str)
+    return names

@@ -35,7 +35,8 @@ class InputResolver:
         self, request: Submit, artifacts: Mapping[str, bytes], user: str
     ) -> AsyncIterator[list[DatasetInfo]]:
         """Yield the query's data sets. Neither their manifests nor their files are collected inside the context."""
-        datasets = [self._get_dataset(name, request, user) for name in sorted(request.metadata_by_dataset)]
+        stored_datasets = {name: self._get_dataset(name, request, user) for name in sorted(request.metadata_by_dataset)}
+        datasets = [replace(info, name=name) for name, info in stored_datasets.items()]
         for info in datasets:
             if info.origin is not None and info.origin.kind == "files":
                 raise InvalidRequestError(
@@ -48,7 +49,7 @@ class InputResolver:
             resources.callback(self._open_inputs.pop, resources)
             if request.friends or request.entries_digest is not None or request.boundaries_digest is not None:
                 files_by_dataset = await self._select_files(datasets, request, artifacts)
-                friends = [await self._load_friend(*item, datasets) for item in versions_by_friend.items()]
+                friends = [await self._load_friend(*item, stored_datasets) for item in versions_by_friend.items()]
                 origin_by_file = await self._index_versions(friend_versions)
                 for index, info in enumerate(datasets):
                     manifest = Manifest(
@@ -64,7 +65,7 @@ class InputResolver:
     def _get_dataset(self, name: str, request: Submit, user: str) -> DatasetInfo:
         if name in request.manifest_by_dataset:
             return self._catalog.get_unregistered_dataset(name, request.manifest_by_dataset[name], user)
-        return replace(self._catalog.get_dataset(name, user), name=name)
+        return self._catalog.get_stored_dataset(name, user)
 
     def _list_versions(self, name: str, user: str) -> list[DatasetInfo]:
         """Return the data sets of the friend `name`, newest first. Another user's friend is called USER/NAME."""
@@ -84,7 +85,9 @@ class InputResolver:
             )
         return sorted(versions, key=lambda info: -info.registered_at)
 
-    async def _load_friend(self, name: str, infos: list[DatasetInfo], datasets: list[DatasetInfo]) -> ComputedFriend:
+    async def _load_friend(
+        self, name: str, infos: list[DatasetInfo], datasets: Mapping[str, DatasetInfo]
+    ) -> ComputedFriend:
         versions = []
         for info in infos:
             assert info.origin is not None
@@ -92,7 +95,9 @@ class InputResolver:
             versions.append(
                 await run_gil_bound(FriendVersion, info.name, min(info.origin.sources), files, info.origin.query_id)
             )
-        return ComputedFriend(name, versions, {info.name: list_aliases(info, infos[0].owner) for info in datasets})
+        return ComputedFriend(
+            name, versions, {key: list_aliases(info, infos[0].owner) for key, info in datasets.items()}
+        )
 
     async def _index_versions(self, versions: list[DatasetInfo]) -> dict[str, Origin]:
         """Return the origin of each file of `versions`, by its name."""
