@@ -22,3 +22,4 @@ class Merge:
     partials: list[Partial]
     coverage: BitMap
     byte_count: int
+    entry_count: int

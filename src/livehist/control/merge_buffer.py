@@ -21,6 +21,10 @@ class MergeBuffer:
     def merging_bytes(self) -> int:
         return sum(merge.byte_count for merge in self._merges)
 
+    def count_entries(self) -> int:
+        idle_count = sum(partial.outputs.entry_count for partial in self._partials)
+        return idle_count + sum(merge.entry_count for merge in self._merges)
+
     def list_partials(self) -> list[Partial] | None:
         """Return the partials without removing them, or None while a merge is running."""
         return None if self._merges else list(self._partials)
@@ -79,7 +83,9 @@ class MergeBuffer:
         # The others are added to the last. The largest already has its low terms, so that takes the least work.
         partials, self._partials = sorted(self._partials, key=lambda partial: partial.byte_count), []
         coverage = BitMap().union(*(partial.coverage for partial in partials))
-        return Merge(self._job_id, partials, coverage, sum(partial.byte_count for partial in partials))
+        byte_count = sum(partial.byte_count for partial in partials)
+        entry_count = sum(partial.outputs.entry_count for partial in partials)
+        return Merge(self._job_id, partials, coverage, byte_count, entry_count)
 
     def _remove_coverage(self, chunks: BitMap) -> None:
         self.coverage -= chunks

@@ -65,6 +65,7 @@ class JobReport(Struct, array_like=True):
     flush_seconds: float = 0.0
     has_log_error: bool = False  # The sub-master's disk has refused the last batch.
     is_log_failing: bool = False  # That was a moment ago, so the batch has not been discarded since.
+    entry_count: int = 0  # Of all partials that a worker holds; see `Node.count_entries`.
 
 
 class WaitReason(StrEnum):

@@ -24,6 +24,7 @@ class Outputs:
         self.root = root
         self._size = 0 if root is None else root.get_size()
         self._byte_count: int | None = None
+        self._entry_count: int | None = None
 
     @classmethod
     def from_user(cls, value: Any, rank: int) -> "Outputs":
@@ -51,7 +52,7 @@ class Outputs:
     def _merge_root(self, source: AnyNode) -> None:
         self._size = self._compute_merged_size(source)
         self.root = merge_nodes(self.root or NoneNode(), source)
-        self._byte_count = None
+        self._byte_count = self._entry_count = None
 
     def _compute_merged_size(self, source: AnyNode) -> int:
         target = self.root or NoneNode()
@@ -75,6 +76,13 @@ class Outputs:
         if self._byte_count is None:
             self._byte_count = 0 if self.root is None else self.root.estimate_encoded_size()
         return self._byte_count
+
+    @property
+    def entry_count(self) -> int:
+        """See `Node.count_entries`."""
+        if self._entry_count is None:
+            self._entry_count = 0 if self.root is None else self.root.count_entries()
+        return self._entry_count
 
     def round(self) -> "Outputs":
         """Return smaller outputs with the same `to_user()`, for a view. Sums of rounded outputs are not exact."""

@@ -147,10 +147,11 @@ class OutputCollector(Parent[SiteJob]):
         member_sizes = {
             name: size for name, size in sizes.items() if size >= SMALL_PARTIAL_BYTES and self._is_reachable(name, now)
         }
-        if not (flush.allows_rounds and rounds.is_worthwhile(member_sizes.values())):
+        entry_count = max((job.ledger.holders[name].reported.entry_count for name in member_sizes), default=0)
+        if not (flush.allows_rounds and rounds.is_worthwhile(member_sizes.values(), entry_count)):
             member_sizes = {}
         elif rounds.may_start(member_sizes.values(), self._rounds):
-            self._start_round(job, member_sizes, now)
+            self._start_round(job, member_sizes, entry_count, now)
         for name in sizes:
             if name not in member_sizes:
                 self._request_delivery(flush, name)
@@ -171,7 +172,7 @@ class OutputCollector(Parent[SiteJob]):
             flush.deliveries[name] = job.compute_confirmed_claims(name), job.ledger.holders[name].reported.ready_bytes
             self._notify_child(name, job.spec.id)
 
-    def _start_round(self, job: SiteJob, sizes: dict[str, int], now: float) -> None:
+    def _start_round(self, job: SiteJob, sizes: dict[str, int], entry_count: int, now: float) -> None:
         groups = [
             {name: self.children[name].report.address for name in group if self._is_reachable(name, now)}
             for group in self._peer_groups.list_groups()
@@ -183,6 +184,7 @@ class OutputCollector(Parent[SiteJob]):
             chunks_by_member={name: job.compute_confirmed_claims(name) for name in sizes},
             trees=rounds.build_trees(list(filter(None, groups)), sizes),
             partial_bytes=max(sizes.values()),
+            entry_count=entry_count,
         )
         self._rounds.append(round_)
         self._new_rounds.append(round_)

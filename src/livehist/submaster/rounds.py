@@ -10,13 +10,21 @@ from dataclasses import dataclass
 
 from pyroaring import BitMap
 
-from livehist.control.flushing import SMALL_PARTIAL_BYTES, WORKER_BYTES_PER_SECOND, compute_transfer_timeout
+from livehist.control.flushing import (
+    SECONDS_PER_ENTRY,
+    SMALL_PARTIAL_BYTES,
+    TRANSFER_TIMEOUT_FACTOR,
+    WORKER_BYTES_PER_SECOND,
+    compute_transfer_timeout,
+    estimate_transfer_seconds,
+)
 from livehist.model.control_messages import Contribution
 from livehist.model.node_messages import ShardTree
 
 GROUP_SIZE = 12  # At a site of more than 72 workers, groups grow with the square root of its size.
 MAX_DIRECT_BYTES = 40_000_000  # If the partials total less, direct deliveries are faster than a round.
 MAX_DIRECT_COUNT = 2  # So are this many of any size, since a sub-master receives twice as fast as a worker sends.
+MAX_ENTRY_BOUND_DIRECT_COUNT = 6  # Or this many, if their dict entries cost more time than their bytes.
 MAX_RUNNING_ROUNDS = 2
 OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
 FIRST_BACKOFF_SECONDS = 10.0
@@ -27,6 +35,7 @@ class Round:
     """Have the root of each of `trees` sum its shard, join the sums, and call `finish_round` or `abort_round`.
 
     Each member keeps its partial frozen until then, so an aborted round loses nothing.
+    `partial_bytes` and `entry_count` are the largest of any member.
     """
 
     id: str
@@ -34,22 +43,28 @@ class Round:
     chunks_by_member: dict[str, BitMap]
     trees: list[ShardTree]
     partial_bytes: int
+    entry_count: int = 0
 
     @property
     def fetch_timeout(self) -> float:
-        return compute_transfer_timeout(self.partial_bytes)
+        entry_seconds = self.entry_count * SECONDS_PER_ENTRY
+        return compute_transfer_timeout(self.partial_bytes) + TRANSFER_TIMEOUT_FACTOR * entry_seconds
 
     def has_worker(self, name: str) -> bool:
         return any(tree.has_worker(name) for tree in self.trees)
 
     def build_contribution(self, name: str) -> Contribution:
-        """A worker must be able to receive a shard from each of its sources in half of `fetch_timeout`."""
-        max_shard_bytes = self.fetch_timeout * WORKER_BYTES_PER_SECOND / 2 / len(self.trees[0].sources)
+        """A worker must be able to receive a shard from each of its sources in half of a transfer's timeout."""
+        timeout = compute_transfer_timeout(self.partial_bytes)
+        max_shard_bytes = timeout * WORKER_BYTES_PER_SECOND / 2 / len(self.trees[0].sources)
         return Contribution(self.id, self.chunks_by_member[name], len(self.trees), max_shard_bytes)
 
 
-def is_worthwhile(partial_sizes: Collection[int]) -> bool:
-    return len(partial_sizes) > MAX_DIRECT_COUNT and sum(partial_sizes) > MAX_DIRECT_BYTES
+def is_worthwhile(partial_sizes: Collection[int], entry_count: int = 0) -> bool:
+    """A round processes the `entry_count` of one member three times in sequence: to split, to sum and to join."""
+    is_entry_bound = entry_count * SECONDS_PER_ENTRY > estimate_transfer_seconds(sum(partial_sizes))
+    max_direct_count = MAX_ENTRY_BOUND_DIRECT_COUNT if is_entry_bound else MAX_DIRECT_COUNT
+    return len(partial_sizes) > max_direct_count and sum(partial_sizes) > MAX_DIRECT_BYTES
 
 
 def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:

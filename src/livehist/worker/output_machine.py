@@ -98,12 +98,14 @@ class _JobOutputs:
 
     def build_job_report(self, working: BitMap) -> JobReport:
         sizes = [buffer.ready_bytes for buffer in self.list_buffers()] + [item.byte_count for item in self.unclaimed]
+        buffered_entry_count = sum(buffer.count_entries() for buffer in self.list_buffers())
         return JobReport(
             working=working,
             finished=self.compute_coverage(),
             ready_bytes=max(sizes),
             is_final=not working,
             is_sending=bool(self.deliveries) or self.buffer.is_due,
+            entry_count=buffered_entry_count + sum(item.outputs.entry_count for item in self.unclaimed),
         )
 
     def encode_attachment(self) -> bytes | None:

@@ -70,6 +70,10 @@ class Node(Struct, array_like=True, tag=True):
     def estimate_encoded_size(self) -> int:
         return NODE_HEADER_BYTES
 
+    def count_entries(self) -> int:
+        """Return about how many dict entries a merge or a split may have to process one by one, in Python."""
+        return 0
+
     def check_merge(self, other: Self) -> int:
         """Return how much merging `other` would add to `get_size`, or raise `OutputError`. Changes nothing."""
         return 0

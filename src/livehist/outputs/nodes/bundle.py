@@ -12,6 +12,7 @@ from livehist.outputs.arrays.exact import ExactArray
 from livehist.outputs.nodes.base import NODE_HEADER_BYTES, ArrayNode, Count, Node, check_format
 
 MIN_BUNDLE_LENGTH = 32
+_LAYOUT_BYTES_PER_HISTOGRAM = 120  # With one regular axis.
 NodeT = TypeVar("NodeT", bound=Node)
 
 
@@ -56,6 +57,10 @@ class Bundle(Node):
 
     def estimate_encoded_size(self) -> int:
         return NODE_HEADER_BYTES + len(self.layout) + self.bins.estimate_encoded_size()
+
+    def count_entries(self) -> int:
+        """A merge with another layout turns each histogram into an entry."""
+        return len(self.layout) // _LAYOUT_BYTES_PER_HISTOGRAM
 
     def merge(self, other: "Bundle") -> None:
         self.rank = min(self.rank, other.rank)

@@ -173,6 +173,10 @@ class DictNode(Node):
         )
         return NODE_HEADER_BYTES + size + sum(part.estimate_encoded_size() for part in self._parts)
 
+    def count_entries(self) -> int:
+        nested_count = sum(entry.node.count_entries() for entry in self.entries.values())
+        return len(self.entries) + nested_count + sum(part.count_entries() for part in self._parts)
+
     def check_merge(self, other: Self) -> int:
         check_equal("type", self.kind, other.kind)
         if self.kind == "histogram_list":
