@@ -5,7 +5,8 @@ import itertools
 import math
 import threading
 import time
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
+from types import SimpleNamespace
 
 import pytest
 
@@ -207,6 +208,45 @@ def test_call_leaves_a_master_that_cannot_forward_it_for_one_that_can(masters):
     masters.call = call
     with Client(ClientSettings("livehist://a:1", "token"), reconnect_timeout=30) as client:
         assert client.list_datasets() == []
+
+
+@pytest.mark.parametrize(("is_relayed", "expected_timeouts"), [(False, [30, 60]), (True, [4, 8])])
+def test_timeout_of_a_forwarded_call_excludes_the_wait_at_the_leader(
+    monkeypatch, masters, is_relayed, expected_timeouts
+):
+    def call(address, message, payload=(), *, timeout):
+        if isinstance(message, GetLeader):
+            return Response(Leader(None, ADDRESSES), b"")
+        timeouts.append(timeout)
+        if len(timeouts) == 1:
+            clock.monotonic = lambda: time.monotonic() + timeout
+            raise UnavailableError("no byte moved")
+        return Response(Done(), b"")
+
+    masters.call, timeouts, clock = call, [], SimpleNamespace(monotonic=time.monotonic, sleep=time.sleep)
+    monkeypatch.setattr(connection, "time", clock)
+    leader_connection = connection.LeaderConnection(ClientSettings("livehist://a:1", "token"), math.inf)
+    leader_connection._is_relayed = is_relayed
+    leader_connection.call(Done(), wait_seconds=20)
+    assert timeouts == expected_timeouts
+
+
+def test_failed_forwarded_call_is_repeated_at_the_follower_that_has_just_got_its_permit(monkeypatch, masters):
+    def call(address, message, payload=(), *, timeout):
+        if not isinstance(message, GetLeader):
+            called_addresses.append(address)
+        if address == "a:1":
+            raise UnavailableError("no byte moved")
+        if isinstance(message, GetLeader):
+            return Response(Leader("c:1", ["a:1", "b:1"], can_relay=next(probe_counts) > 0), b"")
+        return Response(Done(), b"")
+
+    masters.call, called_addresses, probe_counts = call, [], itertools.count()
+    monkeypatch.setattr(connection, "wait", lambda futures, timeout: wait(futures))
+    leader_connection = connection.LeaderConnection(ClientSettings("livehist://a:1,b:1", "token"), math.inf)
+    leader_connection._is_relayed = leader_connection._has_answer = True
+    leader_connection.call(Done())
+    assert called_addresses == ["a:1", "b:1"]
 
 
 @pytest.mark.parametrize("is_successor_leader", [False, True])

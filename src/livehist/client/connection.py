@@ -30,6 +30,7 @@ PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 3.0
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
 INITIAL_CALL_TIMEOUT = 10.0
+INITIAL_RELAYED_CALL_TIMEOUT = 4.0  # A follower sends a trailer every second while the leader holds the request.
 DISK_FULL_TIMEOUT = 5.0  # The space of a result that was just deleted is free by then.
 MAX_SEQUENCE_AGE = 60.0  # An older `RequestSequence` makes an `UnknownOutcomeError` after a failover more likely.
 
@@ -101,14 +102,15 @@ class LeaderConnection:
 
         Raises `TimeoutError` at `deadline` on the monotonic clock.
         """
-        timeout = wait_seconds + INITIAL_CALL_TIMEOUT
-        first_error_at = math.inf
+        timeout_factor, first_error_at = 1, math.inf
         unsent_mutation = message if isinstance(message, Mutation) and message.min_sequence is None else None
         while True:
             if unsent_mutation is not None:
                 unsent_mutation.min_sequence = self._fetch_sequence(deadline)
             self._check_active(deadline)
             address, started_at = self._leader, time.monotonic()
+            initial_timeout = INITIAL_RELAYED_CALL_TIMEOUT if self._is_relayed else wait_seconds + INITIAL_CALL_TIMEOUT
+            timeout = timeout_factor * initial_timeout
             call = self._caller.start_call(address, message, payload, timeout=timeout)
             try:
                 response = self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
@@ -130,7 +132,7 @@ class LeaderConnection:
                         f"{self._url} was unavailable for reconnect_timeout={self._reconnect_timeout:g} s: {error}"
                     ) from error
                 if now - started_at >= timeout:
-                    timeout *= 2
+                    timeout_factor *= 2
             except TimeoutError:
                 self._probe_masters(excluded_address=address)  # The next call must not go to a silent leader too.
                 raise
@@ -139,6 +141,8 @@ class LeaderConnection:
             wait(self._probe_masters(), PROBE_INTERVAL)
             if self._leader == address:
                 time.sleep(PROBE_INTERVAL)
+                if self._is_relayed:  # The first probe has made another follower ask for a permit.
+                    wait(self._probe_masters(), PROBE_INTERVAL)
 
     def _fetch_sequence(self, deadline: float) -> int:
         if time.monotonic() >= self._sequence_expiry:
