@@ -256,10 +256,14 @@ class Directive(Message):
 
 
 class Probe(Message):
-    """From a worker to the sub-master of its own site, while it is attached to another."""
+    """From a worker to entry `index` of its `submaster_addresses`, while it is attached to another sub-master."""
 
     address: str
+    index: int = 0
+    cluster_id: str = ""
 
 
 class ProbeReply(Message):
-    """The sub-master is up and holds a lease."""
+    """The sub-master holds a lease, and belongs to the worker's cluster. `index` is that of the `Probe`."""
+
+    index: int = 0

@@ -95,7 +95,8 @@ class SubmasterServer:
             case PreloadArtifacts(artifacts):
                 self._artifacts.add_artifacts(artifacts)
             case Probe() if get_time() < self._machine.uplink.lease_deadline:
-                self._network.send(message.address, ProbeReply())
+                if self._identity.matches_cluster(message.cluster_id):
+                    self._network.send(message.address, ProbeReply(message.index))
         self._schedule_commands()
 
     async def handle_request(self, request: Request) -> Reply:

@@ -23,9 +23,12 @@ class SiteIdentity:
         self._checked_tokens = {""}
         self._sequences_by_unchecked_token: dict[str, float] = {}  # Of the first report that has listed each.
 
+    def matches_cluster(self, cluster_id: str) -> bool:
+        """Return whether a worker with `cluster_id` belongs to the sub-master's cluster, or to no cluster yet."""
+        return self._file.identity.cluster_id.startswith(cluster_id)
+
     def accept_report(self, report: Report) -> bool:
-        """Return whether the worker belongs to the sub-master's cluster, or to no cluster yet."""
-        if self._file.identity.cluster_id.startswith(report.cluster_id):
+        if self.matches_cluster(report.cluster_id):
             self._foreign_ids_by_worker.pop(report.name, None)
             if report.term_token not in self._checked_tokens:
                 self._sequences_by_unchecked_token.setdefault(report.term_token, math.inf)

@@ -23,6 +23,7 @@ from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
 from livehist.scheduling.slots import SlotCommand, SlotScheduler
 from livehist.worker.output_machine import OutputCommand, OutputMachine
+from livehist.worker.submaster_search import SubmasterSearch
 
 HEARTBEAT_SECONDS = 0.6
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
@@ -46,6 +47,7 @@ class WorkerMachine:
         self._submaster_index = 0
         self._attach_deadline: float | None = None
         self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
+        self._search: SubmasterSearch | None = None  # While directives bring no lease.
         self._queues: dict[str, ChunkQueue] = {}  # By job ID.
         self._has_reported_free_slot = False  # Since the last packet.
         self._commands: list[Command] = []
@@ -60,6 +62,11 @@ class WorkerMachine:
         if not self.uplink.accept_directive(directive, now):
             return
         self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
+        if now < self.uplink.lease_deadline:
+            self._search = None
+        elif self._search is None:
+            indexes = range(1, len(self._submaster_addresses))
+            self._search = SubmasterSearch([index for index in indexes if index != self._submaster_index], now)
         self._report_interval = directive.report_interval
         self._is_report_due |= self.uplink.needs_snapshot
         for job_id in directive.ended_job_ids:
@@ -92,6 +99,10 @@ class WorkerMachine:
         if self._submaster_index != 0 and self._drain_deadline == math.inf:
             self._drain_deadline = now + DRAIN_TIMEOUT_SECONDS
             self._publish_capacity()
+
+    def receive_search_reply(self, index: int, now: float) -> None:
+        if self._search is not None and self._search.confirm_candidate(index, now):
+            self._attach(index, now)
 
     def drain_chunks(self) -> bool:
         """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""
@@ -135,9 +146,11 @@ class WorkerMachine:
         self._is_report_due |= self._is_heartbeat_due(now)
         self._is_report_due |= self._has_deferred_report and now - self.uplink.reported_at >= self._report_interval
         self.slots.tick(now)
-        if self._submaster_index != 0 and now - self._probed_at >= HEARTBEAT_SECONDS:
-            self._probed_at = now
-            self._commands.append(Send(self._submaster_addresses[0], Probe(self._address)))
+        if now - self._probed_at >= HEARTBEAT_SECONDS:
+            if self._submaster_index != 0:
+                self._send_probe(0, now)
+            if self._search is not None and (index := self._search.select_candidate(now)) is not None:
+                self._send_probe(index, now)
 
     def take_commands(self, now: float) -> list[Command]:
         commands, self._commands = self._commands, []
@@ -195,8 +208,12 @@ class WorkerMachine:
     def _has_chunks(self) -> bool:
         return any(queue.has_chunks for queue in self._queues.values()) or self.outputs.has_chunks()
 
+    def _send_probe(self, index: int, now: float) -> None:
+        self._probed_at = now
+        self._commands.append(Send(self._submaster_addresses[index], Probe(self._address, index)))
+
     def _attach(self, submaster_index: int, now: float) -> None:
-        self._submaster_index = submaster_index
+        self._submaster_index, self._search = submaster_index, None
         self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS
         self._drain_deadline = math.inf
         self._publish_capacity()

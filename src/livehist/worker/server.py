@@ -18,7 +18,7 @@ from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
 from livehist.model.client_messages import DrainNode, DrainProgress
-from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, ProbeReply, Report
+from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, Probe, ProbeReply, Report
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import warm_up
@@ -109,8 +109,10 @@ class WorkerServer:
                 if report is not None and message.acknowledged_sequence >= report.sequence:
                     metrics.PULL_SECONDS.observe(now - report.sent_at)
                     self._unanswered_report = None
-            case ProbeReply():
+            case ProbeReply(index=0):
                 self._machine.receive_probe_reply(now)
+            case ProbeReply(index):
+                self._machine.receive_search_reply(index, now)
         self._execute_commands()
         # Cancelled packets stop first, so that a renewed lease cannot start one of their chunks.
         asyncio.get_running_loop().call_soon(self._executors.set_lease_deadline, self._machine.uplink.lease_deadline)
@@ -149,6 +151,8 @@ class WorkerServer:
                         message.cpu_slowdown = self._measure_cpu_slowdown()
                         message.executor_job_ids = self._executors.list_job_ids()
                         self._unanswered_report = self._unanswered_report or message
+                    elif isinstance(message, Probe):
+                        message.cluster_id = self._identity_file.identity.cluster_id
                     self._network.send(address, message)
                 case StartRun(run):
                     task = self._run_tasks[run] = self._tasks.spawn(self._execute_run(run))
