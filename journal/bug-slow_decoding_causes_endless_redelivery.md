@@ -13,12 +13,17 @@
   thread that holds the GIL, at either end. Such a stall also stops the parent's directives, so a delivery's timeout now starts
   again unless they have been arriving. Trailers cover every delivery that needs a thread: above 64 KiB instead of 1 MiB.
   No timeout at all was rejected: a proxy can lose one connection while the others work.
-- **Still open:** The script failed again after the third fix, and in three of three runs on a lightly loaded machine. The logs show that its
-  6 to 9 timeouts are not deliveries, but `GetShard` calls of two attempts at a round. The earlier failures were probably these too, and were
-  put down to load without reading the logs. A fetch's timeout (5.5 s) follows from the size, and splitting a million objects evidently takes longer.
-  The query then completes with the right result, and the other user's took at most 1.7 s. Not yet tried: answering with trailers while
-  the split runs, which must still let a round drop a slow worker. `tests/unit/test_open_round_bugs.py` has the expected failure.
+- **Fourth fix:** The script still failed, also on a lightly loaded machine. Its 6 to 9 timeouts were not deliveries, but `GetShard` calls of
+  two attempts at a round. The earlier failures were probably these too, and were put down to load without reading the logs.
+  A fetch's timeout (5.5 s) followed from the bytes alone. Splitting took 45 µs of CPU time per list, 28 µs per small array and 32 µs per
+  histogram whose bundles differ, against 0.1 µs per number in a table; summing took 43 to 58 µs. Workers now report their dict entries, and the
+  timeout adds eight times 50 µs for each, the same margin as for bytes.
+  A round processes a member's entries three times in sequence, so up to six such partials are now delivered directly, as in the script.
+- **Rejected:** Trailers while the split runs. They come from the event loop, so a round would wait without limit for a worker whose
+  low-priority threads are starved, and the other members' partials would stay frozen.
 - **Cost:** Old cyclic garbage can stay for 10 minutes. A heap that is still large then gets its pause.
+  A round of 300,000 entries per member waits 2 minutes for a slow worker. A dead, paused or unreachable one costs 3 to 5 s, as before.
 - **Test:** `test_delivery_is_answered_with_trailers_while_it_is_decoded`,
   `test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_there`,
-  `test_full_garbage_collection_is_deferred_while_the_heap_is_large`, `tests/unit/test_stalled_parent.py`
+  `test_full_garbage_collection_is_deferred_while_the_heap_is_large`, `tests/unit/test_stalled_parent.py`,
+  `tests/unit/test_round_timeouts.py`
