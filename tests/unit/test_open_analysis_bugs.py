@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from livehist.errors import QueryFailedError
+from livehist.errors import InvalidRequestError, QueryFailedError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -78,6 +78,20 @@ def test_set_of_objects_that_a_function_builds_has_the_order_of_the_client(proje
         def process(events): return [repr([cut.__name__ for cut in set(CUTS)])]
     """)
     assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="numba has no pickle for an instance of a jitclass")
+def test_instance_of_a_jitclass_is_shipped(project):
+    analysis = project.load_cell("""
+        import numba
+        @numba.experimental.jitclass
+        class Table:
+            cut: int
+            def __init__(self): self.cut = 1
+        TABLE = Table()
+        def process(events): return [TABLE.cut]
+    """)
+    assert project.compute_outputs(analysis) == [1] * 3
 
 
 @pytest.mark.xfail(

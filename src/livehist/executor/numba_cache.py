@@ -9,6 +9,7 @@ import fcntl
 import hashlib
 import itertools
 import os
+import pickle
 import secrets
 import sys
 import warnings
@@ -18,7 +19,7 @@ from typing import Any, ClassVar
 
 import awkward as ak
 import numba
-from numba.core import bytecode, caching, errors, registry, target_extension, utils
+from numba.core import bytecode, caching, errors, registry, serialize, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
 
 from livehist.compiled.program import Program
@@ -59,6 +60,7 @@ def _open_cache(function: object, directory: Path) -> Any:
         def save_overload(self, signature: object, result: object) -> None:
             # The disk is full, or the result holds pointers or unpicklable types: other executors compile it too.
             with suppress(Exception), warnings.catch_warnings(action="ignore", category=errors.NumbaWarning):
+                pickle.loads(serialize.dumps(signature))  # A jitclass that refers to itself would break the index.
                 super().save_overload(signature, result)
 
     return Cache(function)

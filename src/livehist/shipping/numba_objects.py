@@ -1,5 +1,7 @@
 """Reductions of numba's classes and containers, which it does not pickle. Stored queries refer to these functions."""
 
+import ctypes
+import functools
 import sys
 from types import FunctionType
 from typing import Any
@@ -20,6 +22,43 @@ def is_jitclass_instance_type(value: Any) -> bool:
 
 def is_jitclass_instance(value: Any) -> bool:
     return is_jitclass_instance_type(vars(type(value)).get("_numba_type_"))
+
+
+def get_data_address(instance: Any) -> int:
+    """It identifies an instance of a jitclass, for which each access creates a new Python object."""
+    return int(sys.modules["numba.experimental.jitclass._box"].box_get_dataptr(instance))
+
+
+def _list_element_ranges(context: Any, aggregate_type: Any, offset: int) -> list[list[tuple[int, int]]]:
+    """Return, for each element of an LLVM structure or array, the offsets and sizes of its scalars without padding."""
+    ranges = []
+    for element_type in aggregate_type.elements:
+        offset += -offset % context.get_abi_alignment(element_type)
+        size, is_aggregate = context.get_abi_sizeof(element_type), hasattr(element_type, "elements")
+        parts = _list_element_ranges(context, element_type, offset) if is_aggregate else [[(offset, size)]]
+        ranges.append([item for part in parts for item in part])
+        offset += size
+    return ranges
+
+
+@functools.lru_cache(maxsize=256)
+def _list_field_ranges(instance_type: Any) -> list[list[tuple[int, int]]]:
+    from numba.core.registry import cpu_target
+
+    context = cpu_target.target_context
+    return _list_element_ranges(context, context.get_data_type(instance_type.get_data_type()), 0)
+
+
+def list_field_values(instance: Any) -> list[Any]:
+    """Return the fields of an instance of a jitclass, with None for each whose memory is zero.
+
+    That is so for a field that was never assigned. Reading it would crash the process unless it is a number or array.
+    """
+    instance_type, address = instance._numba_type_, get_data_address(instance)
+    return [
+        getattr(instance, name) if any(any(ctypes.string_at(address + start, size)) for start, size in ranges) else None
+        for name, ranges in zip(instance_type.struct, _list_field_ranges(instance_type), strict=True)
+    ]
 
 
 def is_typed_container(value: Any) -> bool:

@@ -27,7 +27,7 @@ from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.instance_attributes import get_defined_attribute
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
-from livehist.shipping.numba_objects import is_jitclass, is_jitclass_instance
+from livehist.shipping.numba_objects import get_data_address, is_jitclass, is_jitclass_instance, list_field_values
 from livehist.shipping.output_devices import get_stream_names, is_console
 from livehist.shipping.pickling import (
     AnalysisPickler,
@@ -226,7 +226,7 @@ def _list_parts(value: Any) -> Sequence[Any]:
     if type(value) is getattr(sys.modules.get("sqlite3"), "Connection", None):
         return _list_database_rows(value)
     if is_jitclass_instance(value):
-        return [getattr(value, name) for name in value._numba_type_.struct]
+        return list_field_values(value)
     if isinstance(reduction := value.__reduce_ex__(4), str):
         return [reduction]
     is_default_dict = issubclass(type(value), defaultdict)  # Its reduction omits the attributes of a subclass.
@@ -374,9 +374,10 @@ def _hash_parts(
             return xxhash.xxh3_128_digest((hex(item) if type(item) is int else repr(item)).encode(), seed=2)
         if type(item) is bytes:
             return xxhash.xxh3_128_digest(item, seed=3)
-        if id(item) not in digest_by_id:
+        key = get_data_address(item) if is_jitclass_instance(item) else id(item)
+        if key not in digest_by_id:
             hasher = xxhash.xxh3_128(_get_type_name(item).encode())
-            digest_by_id[id(item)] = item, hasher.digest()  # The digest of a cyclic reference.
+            digest_by_id[key] = item, hasher.digest()  # The digest of a cyclic reference.
             if issubclass(type(item), set | frozenset):  # `isinstance` raises for a dead `weakref.proxy`.
                 hasher.update(b"".join(sorted(hash_value(member, depth + 1) for member in item)))
             elif (parts := list_parts(item) if depth < MAX_DEPTH else ()) is None:
@@ -384,7 +385,7 @@ def _hash_parts(
             else:
                 for part in parts:
                     hasher.update(hash_value(part, depth + 1))
-            digest_by_id[id(item)] = item, hasher.digest()
-        return digest_by_id[id(item)][1]
+            digest_by_id[key] = item, hasher.digest()
+        return digest_by_id[key][1]
 
     return hash_value(value, 0)
