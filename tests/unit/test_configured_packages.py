@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 SOURCE_BY_PACKAGE = {
@@ -28,6 +30,7 @@ SOURCE_BY_PACKAGE = {
     """,
     "stateless": "def configure(year): print(end='')\ndef get_year(): return 2018",
     "loguru": "def add(path): SINKS.append(open(path, 'w'))\nSINKS = []\ndef get_year(): list(SINKS); return 2018",
+    "seaborn": "def catplot(): FIGURES.append(1)\nFIGURES = []\ndef get_year(): return 2018",
 }
 
 
@@ -42,7 +45,7 @@ def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
         def main():
             by_item.configure(2018)
             by_class.Config.configure(2018)
-            loguru.add("run.log")
+            loguru.add("run.log"); seaborn.catplot()
             process = lambda _: [(item.get_year(), "site-packages" in item.__file__) for item in ({names})]
             print(livehist.run_local(process, "events.root").outputs)
         main()
@@ -50,7 +53,16 @@ def test_package_that_a_call_of_the_script_modifies_is_shipped(project):
     project.write_file("script.py", script)
     environment = os.environ | {"PYTHONPATH": str(project.directory / "site-packages")}
     output = subprocess.check_output([sys.executable, "script.py"], env=environment, text=True, timeout=200)
-    assert output == f"{[(2018, False)] * 5 + [(2018, True)] * 2}\n"
+    assert output == f"{[(2018, False)] * 5 + [(2018, True)] * 3}\n"
+
+
+def test_module_may_hold_a_copy_of_the_plot_style(project):
+    pytest.importorskip("matplotlib")
+    project.write_file("styles.py", "import matplotlib\nSTYLE = matplotlib.rcParams.copy()")
+    script = "import livehist, styles; styles.STYLE['font.size'] = 7; "
+    script += "print(livehist.run_local(lambda _: styles.STYLE['font.size'], 'events.root').outputs)"
+    environment = {name: value for name, value in os.environ.items() if name != "MPLBACKEND"}
+    assert subprocess.check_output([sys.executable, "-c", script], env=environment, text=True, timeout=300) == "7.0\n"
 
 
 def test_module_may_hold_an_object_whose_dict_is_none(project):

@@ -20,8 +20,8 @@ from livehist.shipping.pickling import AnalysisPickler
 
 # livehist itself imports these, or a template does, so a shipped copy would not replace them.
 _PRELOADED_NAMES = frozenset({"boost_histogram", "dask", "fsspec", "matplotlib", "mplhep", "pandas", "rich", "tqdm"})
-# Like `logging`, they are configured with the client's files and streams, and change no result.
-_LOGGING_NAMES = frozenset({"loguru", "structlog"})
+# Like `logging`, they are configured with the client's files, streams and figures, and change no result.
+_OUTPUT_NAMES = frozenset({"loguru", "seaborn", "structlog"})
 
 
 def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleType]) -> bool:
@@ -56,7 +56,7 @@ def list_configured_packages(
         with suppress(AttributeError):
             function, owner = resolve_callee(setting)
             name = str(function.__module__).partition(".")[0]
-            is_shared = name in {*_PRELOADED_NAMES, *_LOGGING_NAMES, *get_profile(), *sys.stdlib_module_names}
+            is_shared = name in {*_PRELOADED_NAMES, *_OUTPUT_NAMES, *get_profile(), *sys.stdlib_module_names}
             if type(function) is not FunctionType or name not in libraries or is_shared:
                 continue
             modules = [module for key, module in sys.modules.copy().items() if key.partition(".")[0] == name]

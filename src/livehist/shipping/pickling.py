@@ -4,6 +4,7 @@ import copyreg
 import enum
 import functools
 import gc
+import importlib
 import inspect
 import io
 import operator
@@ -45,6 +46,7 @@ CachedFunction: Any = type(functools.cache(len))
 # Code that uses one of these can name a global in a string. `query` is that of pandas, and `evaluate` that of numexpr.
 EVALUATION_NAMES = frozenset({"eval", "evaluate", "exec", "globals", "query"})
 _MAX_STRING_LENGTH = 10_000
+_BACKEND_SENTINEL = "_auto_backend_sentinel"
 
 
 def is_loaded_specially(module_name: str | None) -> bool:
@@ -73,6 +75,10 @@ def list_global_generators() -> list[Any]:
 
 def _get_global_generator(index: int) -> Any:
     return list_global_generators()[index]
+
+
+def _get_backend_sentinel() -> Any:
+    return getattr(importlib.import_module("matplotlib.rcsetup"), _BACKEND_SENTINEL)
 
 
 def is_replaced_module(module: ModuleType) -> bool:
@@ -245,6 +251,8 @@ class AnalysisPickler(cloudpickle.Pickler):
         for index, generator in enumerate(list_global_generators()):
             self._reductions[id(generator)] = _get_global_generator, (index,)
         self._reductions |= {key: (getattr, (sys, name)) for key, name in get_stream_names().items()}
+        if style_module := sys.modules.get("matplotlib.rcsetup"):  # A copy of `rcParams` would reject a copy of it.
+            self._reductions[id(getattr(style_module, _BACKEND_SENTINEL, None))] = _get_backend_sentinel, ()
         self._source_names: dict[str, str] = {}
         self.sets: list[tuple[Any, Sequence[Any]]] = []  # Each with its members, as they are pickled.
         self.set_reference_counts = Counter[int]()  # By ID.
