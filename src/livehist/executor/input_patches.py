@@ -150,6 +150,14 @@ def _scan_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], Any
     return _EntryIterator([*(entries | {entry.name: entry for entry in iterator}).values()]) if entries else iterator
 
 
+def _create_directory(guard: WithheldInputGuard, path: Any, call: Callable[[], None]) -> None:
+    try:
+        call()
+    except OSError as error:
+        if not guard.tolerate_missing_directory(path, error):
+            raise
+
+
 def _find_importer(guard: WithheldInputGuard, path: Any, call: Callable[[], Any]) -> Any:
     """The import system would take a withheld directory for an absent one, without calling `os.stat`."""
     os.path.isdir(path)
@@ -173,6 +181,7 @@ _HANDLER_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
     **dict.fromkeys([(os, "stat"), (os, "lstat")], _read_status),
     (os, "access"): _test_access,
     (os, "listdir"): _list_directory,
+    (os, "mkdir"): _create_directory,
     (os, "scandir"): _scan_directory,
     (os, "system"): _run_command,
     (pkgutil, "get_importer"): _find_importer,

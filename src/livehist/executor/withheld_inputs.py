@@ -4,6 +4,7 @@ Both are absent in an executor, so a default value, or a correction that is skip
 than the same code on the client.
 """
 
+import errno
 import functools
 import os
 import pickletools
@@ -97,6 +98,7 @@ class WithheldInputGuard:
         self.missing_packages: dict[str, None] = {}
         self.missing_paths: dict[str, None] = {}
         self._missed_variables: set[str] = set()
+        self._missing_directories: set[str] = set()
         self._client_packages = environment.installed_packages
         sys.meta_path.append(_MissingPackageFinder(self._check_missing_package))
         WithheldInputGuard.current = self
@@ -207,6 +209,19 @@ class WithheldInputGuard:
                 "use a path that is relative to the working directory or to a module, or the base name of a file "
                 "that is outside both."
             )
+
+    def tolerate_missing_directory(self, path: Any, error: OSError) -> bool:
+        """Return whether an import may ignore the `error` of creating `path`, as for plots that only the client saves.
+
+        That is so for the client's directories in read-only ones. A later use of one is refused like any lookup.
+        """
+        absolute_path = os.path.abspath(os.fsdecode(path))
+        if error.errno != errno.EROFS and os.path.dirname(absolute_path) not in self._missing_directories:
+            return False
+        is_withheld = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller())) is not None
+        if is_tolerated := is_withheld and self._tolerate_lookup():
+            self._missing_directories.add(absolute_path)
+        return is_tolerated
 
     def list_withheld_names(self, directory: Any) -> list[str]:
         """Return the names that a listing of `directory` has only on the client, unless livehist itself lists it."""

@@ -111,7 +111,7 @@ class WorkingDirectory:
             os.makedirs(path)
         except OSError:  # It is among the shipped files, which are read-only.
             return False
-        return True
+        return posix.access(path, os.F_OK)  # During an import, `os.mkdir` ignores that error.
 
     def find_withheld_path(self, missing_path: Any, is_named_by_user: Callable[[], bool]) -> str | None:
         """Return the path of the client's file or directory that `missing_path` refers to or may be in."""
