@@ -6,6 +6,7 @@ import errno
 import itertools
 import logging
 import shutil
+import tempfile
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -20,7 +21,7 @@ from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
 from livehist.model.derived import DerivedPart, Target, build_file_name, check_target_name, merge_parts
 from livehist.model.files import FileRecord
-from livehist.model.queries import Job
+from livehist.model.queries import FailureKind, Job
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS
 
@@ -44,6 +45,7 @@ class RunFiles:
     def __init__(self, storage: DerivedStorage | None, scratch_directory: Path | None = None) -> None:
         self._storage = storage
         self._scratch_directory = scratch_directory
+        self._has_output_directory = False
         self._upload: Upload | None = None
         self._error: Exception | None = None
         self._file_numbers = itertools.count()
@@ -79,15 +81,19 @@ class RunFiles:
                 await self._check_scratch_disk(job)
                 await asyncio.sleep(SCRATCH_CHECK_SECONDS)
 
+        self._has_output_directory = job.options.output_directory is not None
         with contextlib.ExitStack() as resources:
-            if job.options.output_directory is not None:
+            if self._has_output_directory:
                 resources.callback(asyncio.create_task(check_periodically()).cancel)
             yield
 
     async def complete_result(self, result: RunResult) -> RunResult:
         """Give the result's partial the files of its chunks, once all are durable."""
         self._upload = None
+        has_raised = any(failure.kind is FailureKind.USER for failure in result.failures)
         try:
+            if self._scratch_directory is not None and (has_raised or self._has_output_directory):
+                await asyncio.to_thread(_check_writable, self._scratch_directory)
             await self._wait_for_files(0)
         except UnavailableError as error:  # The node is at fault, so the chunks are issued again and lose no attempt.
             logger.warning("%s", error)
@@ -136,3 +142,12 @@ class RunFiles:
             self._tasks = [task for task in self._tasks if not task.done()]
         if self._error is not None:
             raise UnavailableError(f"cannot store a derived file: {self._error}")
+
+
+def _check_writable(directory: Path) -> None:
+    """Raise `UnavailableError` if the disk has failed. A library may have replaced that error, or only printed it."""
+    try:
+        tempfile.TemporaryFile(dir=directory).close()
+    except OSError as error:
+        if error.errno in (errno.EROFS, errno.EIO):
+            raise UnavailableError(f"cannot write to the scratch directory {directory}: {error.strerror}") from error

@@ -100,8 +100,8 @@ class ExecutorLauncher:
         try:
             await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
         except ConnectionError as error:  # No user code has run, so the node is at fault.
-            self.discard_executor(executor)
             reason = executor.output.take_text().strip().rpartition("\n")[2]
+            self.discard_executor(executor)
             raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
         return executor
 
