@@ -7,7 +7,7 @@ import os
 import shutil
 import tempfile
 from pathlib import Path
-from typing import Protocol
+from typing import IO, Protocol
 
 from msgspec.structs import replace
 
@@ -75,39 +75,65 @@ def _delete_file(root: StorageRoot, usage: DiskUsage, name: str) -> None:
     usage.unlink_file(path)
 
 
+def _discard_file(file: IO[bytes]) -> None:
+    with contextlib.suppress(OSError):
+        file.close()
+
+
+def _discard_file_in_thread(file: IO[bytes]) -> None:
+    with contextlib.suppress(RuntimeError):  # The event loop is shutting down, so the file's own finalizer deletes it.
+        asyncio.get_running_loop().run_in_executor(None, _discard_file, file)
+
+
 class _DirectoryUpload:
+    """Only threads touch the disk: if it hangs, the event loop must go on serving the node's other storage roots."""
+
     def __init__(self, root: StorageRoot, directory: Path, usage: DiskUsage, user: str) -> None:
+        self._file: IO[bytes] | None = None
         self._root = root
+        self._directory = directory
         self._usage = usage
         self._user = user
-        self._file = tempfile.NamedTemporaryFile(dir=directory)  # noqa: SIM115
+        self._loop = asyncio.get_running_loop()
 
     def __del__(self) -> None:
-        with contextlib.suppress(OSError, AttributeError):
-            self._file.close()
+        if self._file is not None and not self._file.closed:
+            try:  # A finalizer may interrupt code that holds the lock of a thread pool, so it submits nothing itself.
+                self._loop.call_soon_threadsafe(_discard_file_in_thread, self._file)
+            except RuntimeError:
+                _discard_file(self._file)
 
     async def append_block(self, block: Buffer) -> None:
         await asyncio.to_thread(self._append_block, block)
 
     async def has_content(self, file: FileRecord) -> bool:
-        await asyncio.to_thread(self._file.flush)
-        return await asyncio.to_thread(_has_content, self._file.name, file)
+        return await asyncio.to_thread(self._has_content, file)
 
     async def seal_file(self, name: str, index: FileIndex) -> FileRecord:
         return await asyncio.to_thread(self._seal_file, name, index)
 
+    def _open_file(self) -> IO[bytes]:
+        if self._file is None:
+            self._file = tempfile.NamedTemporaryFile(dir=self._directory)  # noqa: SIM115
+        return self._file
+
     def _append_block(self, block: Buffer) -> None:
-        self._usage.check_space(self._user, self._file.tell(), len(block))
-        self._file.write(block)
+        temporary_file = self._open_file()
+        self._usage.check_space(self._user, temporary_file.tell(), len(block))
+        temporary_file.write(block)
+
+    def _has_content(self, file: FileRecord) -> bool:
+        (temporary_file := self._open_file()).flush()
+        return _has_content(temporary_file.name, file)
 
     def _seal_file(self, name: str, index: FileIndex) -> FileRecord:
         path = Path(join_location(self._root.location, name))
-        with self._file:
-            self._file.flush()
-            os.fsync(self._file.fileno())
-            if path.exists() and not _have_equal_content(path, self._file.name):
+        with self._open_file() as temporary_file:
+            temporary_file.flush()
+            os.fsync(temporary_file.fileno())
+            if path.exists() and not _have_equal_content(path, temporary_file.name):
                 _delete_file(self._root, self._usage, name)
-            self._usage.link_file(path, self._file.name, self._user)
+            self._usage.link_file(path, temporary_file.name, self._user)
         for directory in path.parents[:2]:
             sync_path(directory)
 
