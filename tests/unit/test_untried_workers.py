@@ -62,3 +62,20 @@ def test_drain_tries_every_node_before_it_reports_full_disks(free_index):
         stores.advance(1)
         assert stores.machine.find_drain_error("a0") is None
     assert not stores.machine.is_needed("a0")
+
+
+@pytest.mark.parametrize("free_index", range(2, 10))
+def test_repeated_drain_tries_every_node_again(free_index):
+    stores = FakeStores(" ".join(f"a{index}" for index in range(10)))
+    stores.add_published_file("a0 a1")
+    stores.full_roots |= {f"a{index}" for index in range(2, 10)}
+    stores.advance(5)
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    stores.advance(60)
+    assert stores.machine.find_drain_error("a0")
+    stores.full_roots.remove(f"a{free_index}")
+    stores.machine.restart_drain("a0", stores.now)
+    for _ in range(60):
+        stores.advance(1)
+        assert stores.machine.find_drain_error("a0") is None
+    assert not stores.machine.is_needed("a0")

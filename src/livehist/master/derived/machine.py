@@ -138,7 +138,7 @@ class DerivedMachine:
         if root in self._failure_counts_by_unswept_root:
             self._failure_counts_by_unswept_root[root] = 0
         for query_id, files in self._list_dependents(root).items():
-            files.failed_audit_count = 0
+            files.failed_audit_count, files.states.failed_targets = 0, set()
             self._request_audit(query_id, now)
 
     def set_nodes(self, nodes: Mapping[str, StoreNode], now: float) -> None:
