@@ -71,7 +71,7 @@ class History:
             digest = hashlib.pbkdf2_hmac("sha256", self._admin_token.encode(), b"cluster ID", _TOKEN_HASH_ITERATIONS, 8)
             self.cluster_id += f"-{digest.hex()}"
         self._index = records[keys[-1]].index + 1 if keys else 0
-        await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self._encode_record())
+        await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self.encode_record())
 
     async def run(self) -> None:
         """Save the number of jobs. No query waits for that, since a lower number only keeps obsolete files."""
@@ -80,7 +80,7 @@ class History:
             await asyncio.sleep(SAVE_INTERVAL_SECONDS)
             if (count := self._job_counts[self._token]) != saved_count or self._discarded_keys:
                 keys, checkpoint = self._discarded_keys.copy(), self._checkpoint
-                await self._store.commit(dict.fromkeys(keys) | self._encode_record())
+                await self._store.commit(dict.fromkeys(keys) | self.encode_record())
                 saved_count, self._discarded_keys = count, self._discarded_keys[len(keys) :]
                 self._saved_checkpoint = checkpoint
 
@@ -110,6 +110,7 @@ class History:
         is_new = all(key.startswith(UNCHECKED_PREFIXES) for key in await self._store.get_prefix(""))
         return secrets.token_hex(8) if is_new else UPGRADED_ID_PREFIX
 
-    def _encode_record(self) -> dict[str, bytes]:
+    def encode_record(self) -> dict[str, bytes]:
+        """Commit it without an `await` in between, so that the stored count never falls."""
         record = _TermRecord(RECORD_FORMAT_VERSION, self.cluster_id, self._index, self._job_counts[self._token])
         return {PREFIX + self._token: encode(record)}

@@ -22,9 +22,11 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
 from livehist.model.client_messages import Submit
+from livehist.model.message import Message
 from livehist.model.nesting import check_nesting
 from livehist.model.plans import PlanKey
 from livehist.model.queries import Job, Status
+from livehist.storage.metadata.fenced import Entries
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
 
@@ -175,12 +177,15 @@ class QueryRunner:
                 self.admission.remove_query(query)
 
     async def _start_submission(self, submission: Submission, commit: Commit) -> None:
+        async def commit_with_job(writes: Entries, response: Message | None = None) -> None:
+            await commit({**writes, **self._history.encode_record()}, response)
+
         state = submission.query.state
         submission.query.state = replace(state, info=replace(state.info, status=Status.RUNNING))
         self._send_artifacts(submission.artifacts)
         committer = self._add_job(submission.query, saved_at=math.inf)
         try:
-            await self._table.save_submission(submission, commit)
+            await self._table.save_submission(submission, commit_with_job)
         except Exception:
             self._remove_job(committer)
             raise
