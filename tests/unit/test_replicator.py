@@ -4,6 +4,8 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import pytest
+
 from livehist.errors import UnavailableError
 from livehist.master.derived.placement import Placement, StoreNode
 from livehist.model.derived_messages import StoreResult
@@ -55,3 +57,24 @@ async def test_only_remote_node_with_space_gets_the_copy():
     for _ in range(2):
         assert (await replicator.replicate_file(FILE, "user")).replicas == ("derived@a0", "b-submaster")
     assert sorted(addresses) == ["b-submaster", "b-submaster", *full_roots]
+
+
+@pytest.mark.parametrize(
+    ("listed_names", "remote_names", "expected_names"),
+    [("a1 b0", "b0", "a0 a1 b0"), ("b0 c1", "b0", "a0 c1 b0"), ("b0 b1", "b0 b1", "a0 b1 b0"), ("b0", "b0", "a0 b0")],
+)
+@run_with_virtual_clock
+async def test_nodes_of_another_site_under_the_same_submaster_count_as_remote(
+    listed_names, remote_names, expected_names
+):
+    def build_servers(names):
+        return AsyncMock(return_value={f"derived@{name}": [f"{name}:1"] for name in names.split()})
+
+    directory = SimpleNamespace(
+        get_parent_address=str,
+        locate_roots=build_servers(listed_names),
+        locate_remote_stores=build_servers(remote_names),
+    )
+    network = SimpleNamespace(call=AsyncMock(return_value=Response(StoreResult(), b"")))
+    file = await Replicator("a0:1", network, directory).replicate_file(FILE, "user")
+    assert [root.removeprefix("derived@") for root in file.replicas] == expected_names.split()

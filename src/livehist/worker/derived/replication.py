@@ -40,8 +40,13 @@ class Replicator:
         """Return `file` with its further replicas, once they are durable. The leader adds one that has failed."""
         errors: list[str] = []
         candidates = await self._list_candidates(file.replicas[0])
+        # While a sub-master is down, another one has nodes of two sites. Only the leader tells them apart.
+        first_remote = await self._find_remote_candidate(file.replicas[0], set())
+        candidates.sort(key=lambda item: (self._has_failed(item[0]), item[0] in self._remote_servers))
+        tried_roots = {first_remote[0]} if first_remote else set()
 
         async def copy_file(root: str, address: str) -> bool:
+            tried_roots.add(root)
             try:
                 await call_store(self._network, address, CopyFile(file, self._address, user))
             except LivehistError as error:
@@ -53,17 +58,15 @@ class Replicator:
 
         async def copy_within_site() -> str | None:
             for root, address in candidates[:MAX_ATTEMPT_COUNT]:
-                if await copy_file(root, address):
+                if root not in tried_roots and await copy_file(root, address):
                     return root
             return None
 
         async def copy_to_other_site() -> str | None:
-            excluded_roots = {root for root, _ in candidates}
-            while candidate := await self._find_remote_candidate(file.replicas[0], excluded_roots):
-                if await copy_file(*candidate):
-                    return candidate[0]
-                excluded_roots.add(candidate[0])
-            return None
+            candidate = first_remote
+            while candidate and not await copy_file(*candidate):
+                candidate = await self._find_remote_candidate(file.replicas[0], tried_roots)
+            return candidate[0] if candidate else None
 
         if not (roots := tuple(filter(None, await run_all([copy_within_site(), copy_to_other_site()])))):
             raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
