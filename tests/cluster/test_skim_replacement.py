@@ -183,6 +183,22 @@ def test_analysis_that_needs_events_reads_a_skim_without_rows(cluster):
         assert client.submit(lambda events: [int(max(events.id))], datasets).result(120).outputs == expected
 
 
+@pytest.mark.xfail(strict=True, raises=QueryFailedError, reason="a call that raises does not show what it would write")
+def test_analysis_that_needs_events_reads_an_empty_selection_beside_an_unrelated_skim(run_samples):
+    run, _ = run_samples
+    run(lambda events: livehist.Snapshot({"id": events.id}, f"skim_{events.metadata['dataset']}"))
+    entries = run(lambda events: livehist.EntryList(events.id < 0)).outputs
+    assert run(lambda events: [int(max(events.id))], entries=entries).outputs == {}
+
+
+def test_analysis_that_accepts_no_events_reads_an_empty_selection_beside_an_unrelated_skim(run_samples):
+    run, count_rows = run_samples
+    run(lambda events: livehist.Snapshot({"id": events.id}, f"skim_{events.metadata['dataset']}"))
+    entries = run(lambda events: livehist.EntryList(events.id < 0)).outputs
+    assert run(lambda events: [int(max(events.id))] if len(events) else {}, entries=entries).outputs == {}
+    assert count_rows("skim_0") == 100
+
+
 def test_edited_writer_that_raises_on_its_only_and_empty_input_fails(skims, monkeypatch):
     def write_nonempty_skim(events, name, **_):
         return livehist.Snapshot({"id": [max(events.id)]}, name)

@@ -41,6 +41,13 @@ def test_only_a_whole_dataset_or_an_empty_selection_may_be_absent():
         select_entries({"glob": [A, CHANGED_B]}, selections)
 
 
+def test_file_without_entries_is_no_changed_file_unless_it_has_a_selected_name():
+    selections, emptied_b = [select_file("dy", A), select_file("tt", B)], replace(CHANGED_B, entry_count=0)
+    assert [file.name for file in select_entries({"glob": [A, replace(C, entry_count=0)]}, selections)["glob"]] == ["a"]
+    with pytest.raises(InvalidRequestError, match="entries names b of data set 'tt'"):
+        select_entries({"glob": [A, emptied_b]}, selections)
+
+
 @pytest.mark.parametrize("moved_file", [B, CHANGED_B, replace(B, name="renamed")])
 def test_file_that_has_moved_between_the_datasets_of_an_entry_list_is_refused(moved_file):
     selections = [select_file("dy", A), select_file("tt", B)]

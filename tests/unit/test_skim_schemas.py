@@ -114,3 +114,41 @@ def test_signed_and_unsigned_integers_stay_integers(write_skim):
         return {"id": np.full(len(events), 2**60 + 1, np.uint64 if events.event[0] else np.int64)}
 
     assert read_skim(write_skim(build_rows, "ttree")) == {"id": EVENT_COUNT * [2**60 + 1]}
+
+
+@pytest.mark.parametrize("file_format", ["rntuple", "parquet"])
+@pytest.mark.parametrize(
+    "build_value",
+    [
+        lambda record: record,
+        lambda record: [record, record],
+        lambda record: [record, None],
+        lambda record: {"inner": [record], "count": 1},
+    ],
+)
+def test_records_keep_their_own_fields_and_share_the_types_of_the_others(write_skim, file_format, build_value):
+    records = [{"pt": 1, "trigger": True}, {"flavor": 5, "pt": 0.5}, {"pt": 2}]
+
+    def build_rows(events):
+        return {"good": CHUNK_SIZE * [build_value(records[events.event[0] // CHUNK_SIZE])]}
+
+    paths = write_skim(build_rows, file_format)
+    columns = [
+        livehist.run_local(lambda events: [events.good.tolist(), str(events.good.type)], path).outputs for path in paths
+    ]
+    assert [values for values, _ in columns] == [CHUNK_SIZE * [build_value(record)] for record in records]
+    assert all("pt: float64" in type_text for _, type_text in columns)
+
+
+@pytest.mark.parametrize("file_format", ["rntuple", "parquet"])
+def test_list_without_items_gets_the_widest_record_of_other_chunks(write_skim, file_format):
+    values = [[], [{"pt": 1.0}], [{"pt": 2.0, "flavor": 5}]]
+    paths = write_skim(lambda events: {"good": CHUNK_SIZE * [values[events.event[0] // CHUNK_SIZE]]}, file_format)
+    assert livehist.run_local(lambda events: events.good.pt.tolist(), paths).outputs == [[], [], [1], [1], [2], [2]]
+    assert livehist.run_local(lambda events: events.good.flavor.tolist(), paths[0]).outputs == [[], []]
+
+
+def test_common_field_without_a_common_type_fails_the_skim(write_skim):
+    values = [{"pt": "text"}, {"pt": 1.0, "flavor": 5}, {"pt": 1.0}]
+    with pytest.raises(livehist.QueryFailedError, match="column 'good' has the types"):
+        write_skim(lambda events: {"good": CHUNK_SIZE * [values[events.event[0] // CHUNK_SIZE]]}, "rntuple")

@@ -68,7 +68,8 @@ def add_new_datasets(parts_by_target: PartsByTarget, new_parts: PartsByTarget, o
 def describe_stale_dataset(name: str, input_name: str) -> str:
     return (
         f"the data set {name!r} would keep its earlier rows: {input_name!r} now has no event to process, and the "
-        "analysis wrote nothing when it was called without events; make it accept that call, or delete that data set"
+        "analysis wrote nothing when it was called without events, so it may be that data set's writer; make it "
+        "accept that call, for example with `if not len(events): return {}` if it writes no data set"
     )
 
 

@@ -109,7 +109,7 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
     for item in selections:
         by_name[item.dataset, item.file].append(item)
         by_fingerprint[get_fingerprint(item.content_key)].append(item)
-    named_datasets = {item.dataset for item in selections}
+    named_datasets, named_files = {item.dataset for item in selections}, {item.file for item in selections}
     omitted_items = [item for item in selections if item.dataset not in files_by_dataset]
     result, matched_keys, has_unmatched_file = {}, set[tuple[str, str]](), False
     for dataset, files in files_by_dataset.items():
@@ -120,12 +120,13 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             else _match_content(file, by_fingerprint[file.fingerprint])
             for file in files
         ]
-        if is_named and not all(matches):
-            unmatched_files = [
-                file
-                for file, items in zip(files, matches, strict=True)
-                if not items and (dataset, file.name) not in unselected_keys
-            ]
+        unmatched_files = [
+            file
+            for file, items in zip(files, matches, strict=True)
+            if not items and (dataset, file.name) not in unselected_keys
+            if file.entry_count or file.name in named_files  # A file without entries usually has no chunk.
+        ]
+        if is_named and unmatched_files:
             _refuse_moved_files(dataset, unmatched_files, omitted_items)
         result[dataset] = list(filter(None, map(_restrict_file, files, matches)))
         examples = list(list_type_examples(files, result[dataset])) or ([] if result[dataset] else files[:1])
@@ -137,7 +138,7 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             if (dataset, file.name) in shared_files and file.name not in kept_names
         ]
         matched_keys.update((item.dataset, item.file) for items in matches for item in items)
-        has_unmatched_file |= not is_named and not all(matches)
+        has_unmatched_file |= not is_named and bool(unmatched_files)
     matched_datasets = {dataset for dataset, _ in matched_keys}
     for (dataset, name), items in by_name.items():
         # The query may omit a whole data set, unless one of its files may be a changed or renamed file of that one.

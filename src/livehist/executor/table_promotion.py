@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import awkward as ak
 import numpy as np
+from awkward.contents import Content, RecordArray
 
 from livehist.errors import OutputError
 from livehist.executor.row_tables import Table
@@ -29,6 +30,32 @@ def _concatenate_arrays(name: str, arrays: list[ak.Array]) -> ak.Array:
                 raise OutputError(f"column {name!r} has the types {array.type.content} and {result.type.content}")
         start += len(array)
     return result
+
+
+def _align_fields(template: Content, reference: Content) -> Content:
+    """Give the records in `template`, which has no rows, the fields of those in `reference`, at every depth."""
+    if not (template.fields and reference.fields) or any(
+        item.is_union or item.is_tuple for item in (template, reference)
+    ):
+        return template
+    if not reference.is_record:
+        return _align_fields(template, reference.content)
+    if not template.is_record:
+        return template.copy(content=_align_fields(template.content, reference))
+    contents = [
+        _align_fields(template.content(name), content) if name in template.fields else content.form.length_zero_array()
+        for name, content in zip(reference.fields, reference.contents, strict=True)
+    ]
+    return RecordArray(contents, reference.fields, 0)
+
+
+def _concatenate_column(name: str, tables: Sequence[Table], templates: Sequence[Table]) -> ak.Array:
+    """Parts may differ in a record's fields, as in their columns. Only an untyped list gets those of a template."""
+    arrays, others = ([item.columns[name] for item in items if name in item.columns] for items in (tables, templates))
+    if candidates := [array for array in arrays if array.fields] or [array for array in others if array.fields]:
+        reference = max(candidates, key=lambda array: len(array.layout.form.columns())).layout
+        others = [ak.Array(_align_fields(ak.to_packed(array).layout, reference)) for array in others]
+    return _concatenate_arrays(name, arrays + others)
 
 
 def _complete_table(table: Table, template: Table) -> Table:
@@ -61,10 +88,7 @@ def concatenate_tables(tables: Sequence[Table], templates: Sequence[Table]) -> T
     tables = [functools.reduce(_complete_table, templates, table) for table in tables]
     templates = [functools.reduce(_complete_table, templates, template) for template in templates]
     peers = [*tables, *(item for item in templates if item.columns.keys() == tables[0].columns.keys())]
-    columns = {
-        name: _concatenate_arrays(name, [item.columns[name] for item in (*tables, *templates) if name in item.columns])
-        for name in peers[-1].columns
-    }
+    columns = {name: _concatenate_column(name, tables, templates) for name in peers[-1].columns}
     counters = dict(set.intersection(*(set(table.counters.items()) for table in peers)))
     return Table(columns, counters, tables[0].omitted_columns)
 
