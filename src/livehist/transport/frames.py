@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from livehist import errors
 from livehist.errors import InvalidRequestError, LivehistError, ProtocolError
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 MAGIC = b"LH"
 PREFIX = struct.Struct("<2sHI")
 
