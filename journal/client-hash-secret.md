@@ -45,6 +45,9 @@ A tester ran 20 client processes of one user at once against one worker, at a lo
 to 10 s, since a user starts two templates at a time, and eight templates raised the worker's memory from 0.4 to 1.6 GB. Two queries failed,
 as the wait counted toward their `chunk_timeout` of 5 s. It now has the limit of an environment's start.
 
+In one later pair of runs, 20 clients submitted at the same moment to one worker, on seven cores of a machine at a load of 50. No query failed.
+First queries took 13 to 67 s (median 45 s), against 5 to 12 s (median 7.5 s) with `PYTHONHASHSEED=0`. Second queries took a median of 0.4 s.
+
 **What remains.** A set that a function builds [from members that hash by address](bug-set_literal_in_function_has_other_order.md) has another order.
 On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
 as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or

@@ -468,15 +468,16 @@ The run with seed 5 was then made twice more, each time beside other work.
 The report lists ten of the 25. Nine belong to two full disks of a master just after another had returned with an empty or old one:
 [the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). One, of 11.2 s, fell during two drains and is unexplained.
 
-Three more runs had 22 cores to themselves. No view was wrong in any, and no saved chunk ran again.
+Further runs had 22 cores to themselves. No view was wrong in any, and no saved chunk ran again.
 
 | Commit | Outcome |
 | --- | --- |
 | bba71e8 | Ran to its end, with 246 faults, 36 drains and 11,930 views. **Failed** `lag` once, at 12.1 s: [a rejoining master led](bug-views_lag_after_quorum_returns.md). |
 | 29f44be | **Failed:** two brief outages of sub-masters ended a drain with an error (fixed in 1f818f7). Until then, 15,276 views lagged by at most 9.5 s. |
 | afcaada | **Failed:** a drain raised `KeyError` when its worker left the site (fixed in 5594273). Until then, the lag was at most 9.1 s. |
+| 8af3971 | **Passed**, with 246 faults, 36 drains, 967 queries and 16,019 views. The lag was at most 9.8 s by the strict rule, against a limit of 10 s. |
 
-The last two ended before their reboots and audits. No run with seed 5 has passed yet.
+The second and third ended before their reboots and audits.
 
 ## Sweeps of the simulator
 
