@@ -41,6 +41,7 @@ async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restar
     derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(is_needed=lambda root: root.endswith("b"), take_commands=lambda now: [])
+    derived._machine.list_unsaved_query_ids.return_value = []
     derived._machine.placement.diversity = Diversity(copy_count=1)
     site, network = mock.Mock(), mock.Mock(call=mock.AsyncMock(return_value=Response(DrainProgress(True), b"")))
     site.name = "site"
@@ -65,6 +66,7 @@ async def test_drain_fails_only_after_an_error_that_outlasts_a_restart(error, ex
     derived, start_time = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet()), get_time()
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
+    derived._machine.list_unsaved_query_ids.return_value = []
     derived._machine.placement.diversity = Diversity(copy_count=2)
     with pytest.raises(InvalidRequestError, match=error[-16:]):
         while not await derived.is_drained("a"):
@@ -88,6 +90,7 @@ async def poll_drain(find_drain_error, expects_nodes, poll_seconds=0.25, restart
     derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
+    derived._machine.list_unsaved_query_ids.return_value = []
     derived._machine.restart_drain.side_effect = restart_drain
     derived._machine.placement.diversity = Diversity(copy_count=2)
     for _ in range(1000):

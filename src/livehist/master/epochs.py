@@ -103,6 +103,10 @@ class FlushSchedule:
         self._epoch_started_at = self._stall_checked_at = now
         self._epoch_slot_seconds = self._stall_slot_seconds = self._job.usage.slot_seconds
 
+    def start_epoch_if_old(self, now: float) -> None:
+        if now >= self._epoch_started_at + EPOCH_INTERVAL_SECONDS:
+            self.start_epoch(now)
+
     def update_orders(self, now: float) -> None:
         """Tell the sites the current epoch and whether the job is draining, as far as the budget allows."""
         is_draining = self._is_draining()

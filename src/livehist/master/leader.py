@@ -237,6 +237,9 @@ class Leader:
         machine, now = self._machine, get_time()
         for job_id, schedule in machine.flush_schedules.items():
             schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
+        while self._derived.awaited_query_ids:
+            if committer := self._runner.committers.get(self._derived.awaited_query_ids.pop()):
+                committer.request_save()
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()

@@ -124,6 +124,10 @@ class DerivedMachine:
     def holds_files(self, root: str) -> bool:
         return any(root in files.held_names_by_root for files in self._files_by_query.values())
 
+    def list_unsaved_query_ids(self, root: str) -> list[str]:
+        """Return the queries whose next commits may refer to a file on `root`."""
+        return [query_id for query_id, files in self._files_by_query.items() if root in files.unsaved_roots]
+
     def find_drain_error(self, root: str) -> str | None:
         """Return why the files of `root` are not moving, if that has lasted for several audits."""
         if self._failure_counts_by_unswept_root.get(root, 0) >= MAX_FAILED_AUDIT_COUNT:

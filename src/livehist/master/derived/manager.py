@@ -87,6 +87,7 @@ class DerivedManager:
             str, float
         ] = {}  # By root: until then, a brief outage can explain its drain's error.
         self._waiting_roots: set[str] = set()  # At their drain's last poll, another node was expected back.
+        self.awaited_query_ids: set[str] = set()  # A drain waits for their commits. The leader removes them.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
 
     def tick(self) -> None:
@@ -139,6 +140,7 @@ class DerivedManager:
             if now >= deadline or (_is_lack_of_space(error) and not expects_nodes):
                 return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
+        self.awaited_query_ids.update(machine.list_unsaved_query_ids(root))
         return False
 
     def is_running(self, query_id: str) -> bool:

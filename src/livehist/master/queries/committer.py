@@ -103,6 +103,14 @@ class Committer:
             self._end_command, self._end_commit, self._end_requested_at = command, commit, get_time()
         self._wakeup.set()
 
+    def request_save(self) -> None:
+        """While this is repeated, finished chunks are saved despite a long `view_interval` or `flush_interval`."""
+        if schedule := self._machine.flush_schedules.get(self.job.spec.id):
+            schedule.start_epoch_if_old(get_time())
+        if self._next_commit_at > get_time() + MAX_VIEW_GAP_SECONDS:
+            self._next_commit_at = get_time() + MAX_VIEW_GAP_SECONDS
+            self._wakeup.set()
+
     async def run(self) -> None:
         """Return once a final status is committed, or a new attempt for a job with current replicas.
 
