@@ -20,6 +20,7 @@ from livehist.deploy.garbage_collection import collect_periodically, configure_c
 from livehist.errors import LivehistError
 from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
+from livehist.system.pinned_directory import pin_directory
 from livehist.system.spool import configure_spool
 from livehist.tasks import run_all
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
@@ -46,6 +47,8 @@ def run_node(config: NodeConfig) -> None:
     configure_spool(Path(config.state_directory), config.result_memory_bytes)
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
     with lock_state_directory(Path(config.state_directory)):
+        if isinstance(config, MasterConfig):
+            pin_directory(Path(config.state_directory))
         _serve_metrics(config)
         with contextlib.suppress(asyncio.CancelledError):
             uvloop.run(_serve_node(config))

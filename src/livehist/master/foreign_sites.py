@@ -61,6 +61,6 @@ class ForeignSites:
 def _describe_node(node: str, node_id: str, cluster_id: str) -> str:
     return (
         f"{node} belongs to cluster {node_id}, but the master's state directory to cluster {cluster_id}. Mount or "
-        f"restore the master's state directory, and restart it. To give nodes to this cluster instead, delete "
+        f"restore the master's state directory while it is stopped. To give nodes to this cluster instead, delete "
         f"{CLUSTER_ID_FILE_NAME} in the state directory of each of those sub-masters and workers, and restart them"
     )

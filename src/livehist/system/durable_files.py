@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from livehist.model.codec import Buffer
+from livehist.system.pinned_directory import check_pinned_directories
 
 _TEMPORARY_PREFIX = ".tmp-"
 
@@ -37,6 +38,7 @@ def create_directory(directory: Path, mode: int = 0o700) -> None:
 
 def write_file(path: Path, content: Iterable[Buffer], mode: int = 0o666) -> None:
     """Replace `path` atomically with the concatenation of `content`."""
+    check_pinned_directories()
     temporary_path = path.with_name(_TEMPORARY_PREFIX + secrets.token_hex(8))
     try:
         with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:

@@ -19,6 +19,7 @@ from livehist.model.codec import Buffer, check_format_version, count_bytes
 from livehist.system.checksum import compute_checksum
 from livehist.system.disk_reserve import measure_available_bytes
 from livehist.system.durable_files import create_directory, delete_temporary_files, write_file
+from livehist.system.pinned_directory import check_pinned_directories
 from livehist.system.spool import allocate_buffer, iter_slices
 from livehist.tasks import MIN_BULK_BYTES
 
@@ -137,6 +138,7 @@ class DirectoryBlobStore:
 
     def _delete_blobs(self, paths: list[Path]) -> None:
         for path in paths:
+            check_pinned_directories()
             path.unlink(missing_ok=True)
             self._remove_name(path.name)
 

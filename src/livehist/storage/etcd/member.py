@@ -33,6 +33,7 @@ from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFi
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
 from livehist.system.durable_files import sync_path, write_file
+from livehist.system.pinned_directory import check_pinned_directories
 from livehist.tasks import get_time, run_with_background
 
 __all__ = ["FORCE_FILE_NAME", "EtcdMember", "EtcdPeer", "EtcdTlsFiles"]
@@ -356,6 +357,7 @@ class EtcdMember:
 
     def _discard_data(self) -> None:
         """Keep the data of the last voter until the promotion, in case an operator needs it."""
+        check_pinned_directories()
         data_directory = self._configuration.data_directory
         if data_directory.exists() and self._discarded_directory.exists():
             shutil.rmtree(data_directory)

@@ -23,6 +23,7 @@ from livehist.system.durable_files import (
     write_file,
     write_private_file,
 )
+from livehist.system.pinned_directory import check_pinned_directories
 
 logger = logging.getLogger(__name__)
 
@@ -111,6 +112,7 @@ class MemberStateFile:
             self.state, self.is_copy, self._marker_index = record.state, is_copy, record.marker_index
 
     def _write_record(self, changes: dict[str, Any]) -> None:
+        check_pinned_directories()
         state = msgspec.structs.replace(self.state, version=STATE_VERSION, **changes)
         marker_index = 1 - self._marker_index
         marker_path = self._get_marker_path(marker_index)

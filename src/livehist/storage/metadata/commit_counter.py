@@ -10,6 +10,7 @@ from pathlib import Path
 from livehist.model.codec import check_format_version
 from livehist.system.checksum import compute_checksum
 from livehist.system.durable_files import write_file
+from livehist.system.pinned_directory import check_pinned_directories
 
 COUNTER_VERSION = 1
 _RECORD = struct.Struct("<QQ")  # Version and count. Its checksum follows.
@@ -31,6 +32,7 @@ def read_commit_count(path: Path) -> int:
 
 def write_commit_count(path: Path, count: int) -> None:
     """An existing file is overwritten in place, which needs no free space."""
+    check_pinned_directories()
     content = _append_checksum(_RECORD.pack(COUNTER_VERSION, count))
     if not path.exists():
         return write_file(path, [content])

@@ -14,6 +14,7 @@ from livehist.storage.metadata.commit_counter import read_commit_count, write_co
 from livehist.storage.metadata.record_checksum import CheckedRecords
 from livehist.system.durable_files import create_directory
 from livehist.system.linux import call_libc
+from livehist.system.pinned_directory import check_pinned_directories
 
 T = TypeVar("T")
 
@@ -58,6 +59,7 @@ class SqliteStore:
         return await self._run_operation(apply_and_confirm)
 
     async def close(self) -> None:
+        await self._run_operation(check_pinned_directories)  # Closing deletes the log by its path.
         await self._run_operation(self._connection.close)
         self._executor.shutdown()
 
