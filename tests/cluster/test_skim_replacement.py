@@ -224,6 +224,26 @@ def test_sample_that_returns_no_snapshot_stays_a_source_of_a_common_skim(run_sam
         assert count_rows("skim") == limit
 
 
+def test_emptied_skim_stays_a_source_of_a_common_skim(cluster):
+    client = cluster.connect("combiner")
+    fileset = {name: {"files": {f"{name}.root": "Events"}} for name in "01"}
+    combine_skims = functools.partial(write_unless_empty, "combined", EVENT_COUNT)
+
+    def write_own_skim(limit, events):
+        return livehist.Snapshot({"id": events.id[events.id < limit]}, f"skim_{events.metadata['dataset']}")
+
+    for limit in (150, 50, 20, 150):
+        client.submit(functools.partial(write_own_skim, limit), fileset).result(120)
+        client.submit(combine_skims, ["skim_0", "skim_1"]).result(120)
+        assert client.get_dataset("combined").event_count == limit
+    entries = (
+        client.submit(lambda events: livehist.EntryList(events.id < 100), ["skim_0", "skim_1"]).result(120).outputs
+    )
+    with pytest.raises(QueryFailedError, match="does not cover"):
+        client.submit(combine_skims, ["skim_0", "skim_1"], entries=entries).result(120)
+    assert client.get_dataset("combined").event_count == 150
+
+
 def test_sample_that_returns_no_snapshot_does_not_keep_its_own_skim_silently(run_samples):
     run, count_rows = run_samples
     run(functools.partial(write_unless_empty, "skim_{}", EVENT_COUNT))

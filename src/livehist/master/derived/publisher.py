@@ -109,7 +109,7 @@ class Publisher:
             raise OutputError(f"the query writes {count} data sets; the limit is {MAX_DATASETS_PER_QUERY}")
         _check_metadata_size(query, targets_by_name)
         with contextlib.suppress(UnavailableError, ProtocolError):  # The publication repeats it.
-            await self._check_replacements(query, targets_by_name, processed_inputs=None)
+            await self._check_replacements(query, targets_by_name, is_final=False)
 
     async def publish_datasets(self, query: StoredQuery, job: ClusterJob, is_interrupted: Callable[[], bool]) -> bool:
         """Return False if `is_interrupted` first, and raise `OutputError` if files are lost.
@@ -133,14 +133,14 @@ class Publisher:
         published = self.list_published_names(query)
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
-            preparation = self._prepare_entries(query, publication, targets_by_name, processed_inputs, resources)
+            preparation = self._prepare_entries(query, publication, targets_by_name, resources)
             if (entries := await _run_with_views(preparation, query, is_interrupted)) is None:
                 return False
             if entries:
                 async with self._catalog.lock_names(targets_by_name):
                     if not published:  # Two queries that have each published something must not wait for each other.
                         self._check_predecessors(query, targets_by_name)
-                    await self._check_replacements(query, targets_by_name, processed_inputs)
+                    await self._check_replacements(query, targets_by_name, is_final=True)
                     siblings = self._build_siblings(query, targets_by_name, processed_inputs)
                     await self._catalog.commit_derived_entries(
                         replace(entry, earlier_query_ids=siblings.list_inherited_ids(entry.info.name))
@@ -193,13 +193,11 @@ class Publisher:
             if is_kept and skipped.is_stale(info.name, origin.sources):
                 raise OutputError(describe_skipped_dataset(info.name, min(origin.sources)))
 
-    def _list_sources(
-        self, query: StoredQuery, name: str, targets: list[Target], processed_inputs: set[str]
-    ) -> set[str]:
-        """A source of the earlier version stays one if the query has processed it, and selected no row."""
+    def _list_sources(self, query: StoredQuery, name: str, targets: list[Target]) -> set[str]:
+        """A source of the earlier version stays one if it is an input of the query, even if it gives no row."""
         old = self._catalog.find_replaced_dataset(name, query.user)
         earlier_sources = old.origin.sources if old and old.origin else {}
-        return {target.source for target in targets} | processed_inputs.intersection(earlier_sources)
+        return {target.source for target in targets} | (query.definition.metadata_by_dataset.keys() & earlier_sources)
 
     def _list_own_datasets(self, user: str) -> list[tuple[DatasetInfo, Origin]]:
         return [(info, origin) for info, origin in self._catalog.list_derived_datasets() if info.owner == user]
@@ -209,7 +207,6 @@ class Publisher:
         query: StoredQuery,
         publication: Publication,
         targets_by_name: dict[str, list[Target]],
-        processed_inputs: set[str],
         resources: contextlib.AsyncExitStack,
     ) -> list[CatalogEntry]:
         with self._manager.run_publication(publication) as has_ended:
@@ -224,24 +221,24 @@ class Publisher:
                 lambda: resources.enter_async_context(self._catalog.prepare_entry(name, query.user, files, metadata)),
                 query.state.info.options.unavailable_timeout,
             )
-            sources = self._list_sources(query, name, targets, processed_inputs)
+            sources = self._list_sources(query, name, targets)
             origin = await self._origins.build_origin(query, targets[0], sources)
             return replace(entry, info=replace(entry.info, origin=replace(origin, row_count=entry.info.event_count)))
 
         return await map_bounded(prepare_entry, files_by_name, MAX_CONCURRENT_DATASETS)
 
     async def _check_replacements(
-        self, query: StoredQuery, targets_by_name: dict[str, list[Target]], processed_inputs: set[str] | None
+        self, query: StoredQuery, targets_by_name: dict[str, list[Target]], is_final: bool
     ) -> None:
-        """While `processed_inputs` is None, any data set of the query may still contribute to each name."""
+        """Unless `is_final`, any data set of the query may still contribute to each name."""
         for name, targets in targets_by_name.items():
             old = self._catalog.find_replaced_dataset(name, query.user)
             if old is None or old.origin is None or all(target.replace for target in targets):
                 continue
-            if processed_inputs is not None or (query.id, old.manifest_blob) not in self._replacements:
+            if is_final or (query.id, old.manifest_blob) not in self._replacements:
                 names = set(query.definition.metadata_by_dataset)
-                if processed_inputs is not None:
-                    names = self._list_sources(query, name, targets, processed_inputs)
+                if is_final:
+                    names = self._list_sources(query, name, targets)
                 origin = await self._origins.build_origin(query, targets[0], names)
                 await self._origins.check_replacement(name, old.origin, origin)
                 self._replacements[query.id, old.manifest_blob] = None
