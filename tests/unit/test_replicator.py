@@ -78,3 +78,21 @@ async def test_nodes_of_another_site_under_the_same_submaster_count_as_remote(
     network = SimpleNamespace(call=AsyncMock(return_value=Response(StoreResult(), b"")))
     file = await Replicator("a0:1", network, directory).replicate_file(FILE, "user")
     assert [root.removeprefix("derived@") for root in file.replicas] == expected_names.split()
+
+
+@run_with_virtual_clock
+async def test_last_remote_node_is_tried_again_unless_its_failure_took_a_timeout():
+    async def call(address, message, timeout):
+        if address == "b0:1" and (delay := delays.pop(0)) is not None:
+            await asyncio.sleep(delay)
+            raise UnavailableError("no answer")
+        return Response(StoreResult(), b"")
+
+    directory = SimpleNamespace(
+        get_parent_address=str,
+        locate_roots=AsyncMock(return_value={"derived@a1": ["a1:1"]}),
+        locate_remote_stores=AsyncMock(return_value={"derived@b0": ["b0:1"]}),
+    )
+    replicator, delays = Replicator("a0:1", SimpleNamespace(call=call), directory), [0, None, 0, 5, None]
+    copy_counts = [len((await replicator.replicate_file(FILE, "user")).replicas) for _ in range(5)]
+    assert (copy_counts, delays) == ([2, 3, 2, 2, 2], [None])

@@ -18,12 +18,14 @@ from livehist.worker.root_directory import RootDirectory
 MAX_ATTEMPT_COUNT = 4
 AVOIDANCE_SECONDS = 30.0  # After a failure, a node is the last choice for this long, or none if it is remote.
 MAX_AVOIDANCE_SECONDS = 300.0  # That time doubles with each further failure. Behind a firewall, no copy ever succeeds.
+QUICK_FAILURE_SECONDS = 2.0  # A remote node that has failed this fast, as during its restart, stays the last choice.
 
 
 class _Avoidance(NamedTuple):
     end_time: float = -math.inf
     next_duration: float = AVOIDANCE_SECONDS
     is_refusal: bool = False  # The leader then names another node. Each one behind a cut link would cost a timeout.
+    is_quick: bool = False
 
 
 class Replicator:
@@ -47,10 +49,11 @@ class Replicator:
 
         async def copy_file(root: str, address: str) -> bool:
             tried_roots.add(root)
+            started_at = get_time()
             try:
                 await call_store(self._network, address, CopyFile(file, self._address, user))
             except LivehistError as error:
-                self._avoid_root(root, isinstance(error, StoreRefusalError))
+                self._avoid_root(root, isinstance(error, StoreRefusalError), get_time() - started_at)
                 errors.append(str(error))
                 return False
             self._avoidances_by_root.pop(root, None)
@@ -72,11 +75,13 @@ class Replicator:
             raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
         return replace(file, replicas=file.replicas + roots)
 
-    def _avoid_root(self, root: str, is_refusal: bool) -> None:
+    def _avoid_root(self, root: str, is_refusal: bool, elapsed_seconds: float) -> None:
         if not self._has_failed(root):  # Concurrent copies fail together.
             duration = self._avoidances_by_root.get(root, _Avoidance()).next_duration
             next_duration = min(2 * duration, MAX_AVOIDANCE_SECONDS)
             self._avoidances_by_root[root] = _Avoidance(get_time() + duration, next_duration, is_refusal)
+        is_quick = not is_refusal and elapsed_seconds < QUICK_FAILURE_SECONDS
+        self._avoidances_by_root[root] = self._avoidances_by_root[root]._replace(is_quick=is_quick)
 
     def _has_failed(self, root: str) -> bool:
         return get_time() < self._avoidances_by_root.get(root, _Avoidance()).end_time
@@ -91,7 +96,11 @@ class Replicator:
             for root in servers.keys() - self._remote_servers.keys() - set(refusing_roots):
                 self._avoidances_by_root.pop(root, None)
             self._remote_servers = servers
-        roots = (root for root in self._remote_servers if root not in excluded_roots and not self._has_failed(root))
+        roots = (
+            root
+            for root in sorted(self._remote_servers, key=self._has_failed)
+            if root not in excluded_roots and (not self._has_failed(root) or self._avoidances_by_root[root].is_quick)
+        )
         return next(((root, self._remote_servers[root][0]) for root in roots), None)
 
     async def _list_candidates(self, own_root: str) -> list[tuple[str, str]]:
