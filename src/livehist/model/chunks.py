@@ -238,6 +238,12 @@ class ChunkPlan:
         """Includes the files of which no entry is read."""
         return find_shared_files(self._all_files_by_dataset) if len(self._dataset_names) > 1 else frozenset()
 
+    def __setstate__(self, state: dict[str, object]) -> None:
+        """The plan in a view that an earlier release has pickled lacks some attributes."""
+        self._all_files_by_dataset, self._empty_file_shares = {}, {}
+        self._partition_types = defaultdict(PartitionTypes)
+        vars(self).update(state)
+
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = np.asarray(indexes.to_array())
         file_indexes, starts, stops = self._rows[selection, :3].T.tolist()
