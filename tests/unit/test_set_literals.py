@@ -3,9 +3,10 @@
 import importlib
 import py_compile
 
+import msgspec
 import pytest
 
-from livehist.model.codec import decode
+from livehist.model.codec import decode, encode
 from livehist.shipping.bundle import build_bundle
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.set_literals import build_constant, read_module_layouts
@@ -58,6 +59,17 @@ def test_literals_keep_their_order_if_each_chunk_imports_the_modules(project):
             return [cuts.list_orders()]
     """)
     assert project.compute_outputs(analysis) == [importlib.import_module("cuts").list_orders()] * 3
+
+
+def test_analysis_of_format_version_5_runs_without_layouts(project, monkeypatch):
+    def encode_version_5(value):
+        fields, new_names = msgspec.structs.asdict(value), ("pickled_layouts", "module_layouts", "pickled_behaviors")
+        return encode({name: item for name, item in fields.items() if name not in new_names})
+
+    monkeypatch.setattr("livehist.shipping.bundle.ANALYSIS_FORMAT_VERSION", 5)
+    monkeypatch.setattr("livehist.shipping.bundle.encode", encode_version_5)
+    analysis = project.load_cell("def process(events): return sorted({'ee', 'emu', 'mumu'})")
+    assert project.compute_outputs(analysis) == ["ee", "emu", "mumu"] * 3
 
 
 def test_literal_that_only_tests_for_members_has_no_layout(project):

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-ANALYSIS_FORMAT_VERSION = 5
+ANALYSIS_FORMAT_VERSION = 6
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
 # Earlier versions lack fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
 
