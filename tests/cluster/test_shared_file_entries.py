@@ -68,6 +68,28 @@ def test_selection_of_a_limited_query_applies_to_one_of_the_datasets(run_query):
         assert run_query(list_values, {"low": SHARED["low"]}, entries=entries).outputs == expected
 
 
+@pytest.mark.parametrize("is_refined", [False, True])
+def test_dataset_without_a_selection_does_not_get_that_of_another(run_query, is_refined):
+    def select_low_events(events):
+        is_low = events.metadata["dataset"] == "low"
+        return {"list": livehist.EntryList((events.x < 2) & is_low)} if is_low or is_refined else {}
+
+    selected = run_query(select_low_events, SHARED).outputs["list"]
+    if is_refined:
+        selected = run_query(select_events, SHARED, entries=selected).outputs["list"]
+    for entries in (selected, list(selected)):
+        assert run_query(list_values, SHARED, entries=entries).outputs == [0, 1]
+        with pytest.raises(InvalidRequestError, match="which the query does not have"):
+            run_query(list_values, {"high": SHARED["high"]}, entries=entries)
+    assert run_query(list_values, {"renamed": SHARED["low"]}, entries=selected).outputs == [0, 1]
+
+
+def test_events_are_read_without_the_dataset_that_shared_their_file(client):
+    client.register_dataset("registered", "a.root")
+    view = client.submit(len, {"registered": {}, "unregistered": ["a.root"]}).result()
+    assert client.read_events(view.coverage[0], "x").x.tolist() == [0, 1, 2]
+
+
 def test_gained_file_is_refused_beside_a_shared_file(run_query):
     datasets = SHARED | build_fileset(low="a.root")
     view = run_query(select_events, datasets, entries=run_query(select_events, datasets).outputs["list"])

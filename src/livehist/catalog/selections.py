@@ -28,7 +28,7 @@ from livehist.model.view import SharedEventRange
 FilesByDataset = dict[str, list[FileRecord]]
 
 # The `content_key` of a selection that only states that its data set had the file when the entries were selected.
-_UNSELECTED_KEY = b"unselected"
+UNSELECTED_KEY = b"unselected"
 
 
 def parse_friend_names(friends: str | Iterable[str]) -> list[str]:
@@ -37,9 +37,8 @@ def parse_friend_names(friends: str | Iterable[str]) -> list[str]:
 
 
 def _add_unselected_files(selections: list[FileSelection], shared_files: SharedFiles) -> list[FileSelection]:
-    datasets = {item.dataset for item in selections}
     keys = sorted(shared_files.difference(item[:2] for item in selections))
-    return selections + [FileSelection(*key, _UNSELECTED_KEY, NO_ENTRIES) for key in keys if key[0] in datasets]
+    return selections + [FileSelection(*key, UNSELECTED_KEY, NO_ENTRIES) for key in keys]
 
 
 def parse_entries(entries: Iterable[Any]) -> list[FileSelection]:
@@ -101,15 +100,16 @@ def _refuse_moved_files(dataset: str, unmatched_files: list[FileRecord], omitted
 
 def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSelection]) -> FilesByDataset:
     """Keep the files that have selected entries. In a data set that `selections` do not name, match them by content."""
-    unselected_keys = {item[:2] for item in selections if item.content_key == _UNSELECTED_KEY}
-    selections = [item for item in selections if item.content_key != _UNSELECTED_KEY]
+    unselected_keys = {item[:2] for item in selections if item.content_key == UNSELECTED_KEY}
+    selections = [item for item in selections if item.content_key != UNSELECTED_KEY]
     shared_files = find_shared_files(files_by_dataset)
     by_name = defaultdict[tuple[str, str], list[FileSelection]](list)
     by_fingerprint = defaultdict[bytes, list[FileSelection]](list)
     for item in selections:
         by_name[item.dataset, item.file].append(item)
         by_fingerprint[get_fingerprint(item.content_key)].append(item)
-    named_datasets, named_files = {item.dataset for item in selections}, {item.file for item in selections}
+    named_datasets = {item.dataset for item in selections} | {dataset for dataset, _ in unselected_keys}
+    named_files = {item.file for item in selections}
     omitted_items = [item for item in selections if item.dataset not in files_by_dataset]
     result, matched_keys, has_unmatched_file = {}, set[tuple[str, str]](), False
     for dataset, files in files_by_dataset.items():

@@ -29,7 +29,7 @@ from livehist.catalog.file_lists import (
 )
 from livehist.catalog.friends import add_friend_patterns
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
-from livehist.catalog.selections import parse_entries, parse_friend_names
+from livehist.catalog.selections import UNSELECTED_KEY, parse_entries, parse_friend_names
 from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
@@ -263,7 +263,7 @@ class Client:
         if not selected:
             raise InvalidRequestError("entries has no events")
         names = None if columns is None else [columns] if isinstance(columns, str) else list(columns)
-        datasets = {item.dataset for item in selected.selections}
+        datasets = {item.dataset for item in selected.selections if item.content_key != UNSELECTED_KEY}
         query = self.submit(functools.partial(read_columns, names), datasets, name="read_events", entries=selected)
         try:
             return query.result().outputs.value
