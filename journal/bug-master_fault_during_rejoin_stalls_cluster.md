@@ -11,7 +11,7 @@
 | --- | --- |
 | Add the empty member as a voter instead of a learner | It would vote before it has caught up. With a new ID after the removal, Raft permits that; the rule does not. |
 | Let the surviving voter force a new cluster | Before the old member's removal is committed, the survivor may lack commits that only the other two had. For the time after it, see below. |
-| Serve views from the survivor without a quorum | Before that removal, the survivor's state may be older than a view that a client has seen. The script's later window would be safe for reads, but needs a second read path without a term, and would still commit nothing. It was not built. |
+| Serve views from the survivor without a quorum | The survivor's state may be older than a view that a client has seen, [also after that removal](#serving-saved-views-without-a-quorum). |
 
 In the first part of the window, two of three disks are unavailable, and no rule can serve without risking a regression.
 
@@ -65,5 +65,23 @@ What could be shortened is [the recovery once the second master is back](bug-vie
 - **Test:** `test_voter_and_learner_answer_without_the_other_voter`, a strict expected failure. It refuses the promotion until A's
   etcd has exited. It had allowed it while A was still being killed, and so could pass by chance.
 
-An independent model confirmed the argument for commits only. Serving saved views after the removal is safe but not built, so this bug is
-open, and not shown to be unfixable.
+## Serving saved views without a quorum
+
+An independent model confirmed the argument above for commits, and judged it safe for B to serve the views that were saved before
+A's failure. The script asks only for such a view. That path was designed, and rejected for this history:
+
+1. C is a learner. A leads etcd, and sends commit n to B, which acknowledges it.
+2. A applies n, and shows view n to a client. The link to B fails before B hears that n is committed, and then A fails.
+3. B has n in its log, but applies only what it knows to be committed. Without a quorum it learns nothing more, so a local read gives n − 1.
+
+If B serves n − 1, a second client sees less coverage than the first has seen, and the packets of n stay unseen for the whole stall.
+Both halves of P3 then break, where a stall breaks one. B cannot exclude this history through etcd's interface: it can only see that its log
+has entries beyond the applied ones, and must then refuse. The same holds for the fence. C's promotion may be among those entries, after
+which A and C can commit without B, as in the second experiment above. A token's revocation may be among them too.
+
+So a safe read path would answer only if B had happened to apply its whole log, and only if B or C had the view's blob, which may
+have been on A and on C's lost disk. It might pass the script without keeping the promise. Keeping it would take a parser for
+etcd's write-ahead log, and views from entries that are not known to be committed. Every stall that began before the removal would remain,
+and no query would advance in any of them.
+
+This is an argument from Raft's rules; no read path was built or run.

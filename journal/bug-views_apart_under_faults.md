@@ -28,4 +28,10 @@ So more than three times the traffic and the merges at the leader still miss 5 s
 was not kept. Such a rate would satisfy only the simulator's test. A shorter lease ends the terms of busy leaders, which must
 survive a stall of 2 s. P3's 10 s hold.
 
+No design without more samples can do better. A leader may pause just before a commit, so the gap is the interval between samples,
+plus the 3 s in which a pause cannot be told from a busy leader, plus the time in which the successor loads the total and commits
+a batch. The real runs with an interval of 1.0 s put that last part at over 1 s. Batches that wait at the sites would shorten only
+that part, and today's interval and the lease alone are 6.4 s. The interval would have to be under 1 s for every large query at all times,
+which is over 20 MB/s per query into the one master whose overload the hierarchy exists to prevent.
+
 - **Test:** `test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover`, a strict expected failure
