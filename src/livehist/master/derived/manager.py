@@ -228,9 +228,13 @@ class DerivedManager:
                 is_large = command.record_count > MAX_INLINE_FILE_COUNT
                 add_step(functools.partial(machine.finish_repair, query_id, outcome), is_large)
             case UpdateManifests(query_id, blobs, replicas_by_name, restarts_jobs):
+                contents_by_blob = {}
                 for blob in sorted(blobs):
                     with _log_failure(f"update manifest {blob}"):
-                        await self._references.update_manifest(blob, replicas_by_name, restarts_jobs)
+                        if content := await self._references.update_datasets(blob, replicas_by_name):
+                            contents_by_blob[blob] = content
+                with _log_failure(f"update the readers of query {query_id}"):
+                    await self._references.update_queries(contents_by_blob, restarts_jobs)
                 add_step(functools.partial(machine.finish_update, query_id))
         self._execute_commands()
 

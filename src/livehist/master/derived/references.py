@@ -1,6 +1,7 @@
 """Finds what refers to derived files, in the catalog and in queries, and updates the replicas that manifests name."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -72,19 +73,25 @@ class ReferenceIndex:
 
         return await run_gil_bound(index_files)
 
-    async def update_manifest(self, blob: str, replicas_by_name: ReplicasByName, restarts_jobs: bool) -> None:
-        """A running query gets it only with `restarts_jobs`, since its plan names the replicas."""
+    async def update_datasets(self, blob: str, replicas_by_name: ReplicasByName) -> bytes | None:
+        """Update the data sets that have the manifest `blob`. Return the new one if a query has `blob` too."""
         files = (await self._catalog.get_manifest(blob)).files
         new_files = await run_gil_bound(lambda: [assign_replicas(file, replicas_by_name) for file in files])
         if new_files == files:
-            return
+            return None
         for entry in self._catalog.list_entries():
             if entry.info.manifest_blob == blob:
                 with self._catalog.url_indexes.open_cache() as url_cache:
                     await self._catalog.update_dataset(entry, new_files, url_cache, entry.index_version)
+        has_query = any(blob in query.list_blobs() for query in self._list_resumable_queries())
+        return await run_gil_bound(encode, Manifest(new_files)) if has_query else None
+
+    async def update_queries(self, contents_by_blob: Mapping[str, bytes], restarts_jobs: bool) -> None:
+        """A running query gets its new manifests only with `restarts_jobs`, since its plan names the replicas."""
         for query in self._list_resumable_queries():
-            if (restarts_jobs or query.status is not Status.RUNNING) and blob in query.list_blobs():
-                await query.replace_manifest(blob, await run_gil_bound(encode, Manifest(new_files)))
+            contents = {blob: contents_by_blob[blob] for blob in query.list_blobs() if blob in contents_by_blob}
+            if contents and (restarts_jobs or query.status is not Status.RUNNING):
+                await query.replace_manifests(contents)
 
     def _list_resumable_queries(self) -> list[StoredQuery]:
         return [query for query in self._table.queries.values() if query.holds_derived_files]

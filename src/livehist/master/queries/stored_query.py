@@ -8,7 +8,7 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
@@ -221,14 +221,16 @@ class StoredQuery:
         """Publish a view with the same coverage, and the current usage and timeline."""
         await self._commit_state(self.state, self.total)
 
-    async def replace_manifest(self, old_blob: str, content: bytes) -> None:
-        """Give the query a manifest that differs from `old_blob` only in its replicas."""
-        blob = await self._blobs.put("catalog", [content])
+    async def replace_manifests(self, contents_by_old_blob: Mapping[str, bytes]) -> None:
+        """Give the query manifests that differ only in their replicas. One commit restarts its job only once."""
+        blobs: dict[str, str] = {}  # By old blob.
         try:
+            for old_blob, content in contents_by_old_blob.items():
+                blobs[old_blob] = await self._blobs.put("catalog", [content])
             async with self.lock:
                 self.check_valid()
                 datasets = [
-                    replace(info, manifest_blob=blob) if info.manifest_blob == old_blob else info
+                    replace(info, manifest_blob=blobs.get(info.manifest_blob, info.manifest_blob))
                     for info in self.definition.datasets
                 ]
                 definition = replace(self.definition, datasets=datasets)
@@ -239,7 +241,8 @@ class StoredQuery:
                 if self.on_new_manifest is not None:
                     self.on_new_manifest()
         finally:
-            self._blobs.release(blob)
+            for blob in blobs.values():
+                self._blobs.release(blob)
 
     async def set_reader(self, user: str, may_read: bool, commit: Commit) -> None:
         """The view stays the same, and so does its sequence number."""
