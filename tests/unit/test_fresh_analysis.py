@@ -1,5 +1,7 @@
 """State that an analysis keeps never reaches the next chunk, while expensive read-only objects do."""
 
+import decimal
+import functools
 import json
 import sys
 
@@ -150,7 +152,8 @@ def test_counter_is_reset_and_is_refused_after_a_trial_call(project, load, initi
         project.compute_outputs(analysis)
 
 
-def test_process_settings_are_reset(project):
+def test_process_settings_are_reset(project, request):
+    request.addfinalizer(functools.partial(decimal.setcontext, decimal.getcontext().copy()))
     analysis = project.load_module("""
         import decimal, numpy
         decimal.getcontext().prec = 10

@@ -46,6 +46,8 @@ def test_file_without_entries_is_no_changed_file_unless_it_has_a_selected_name()
     assert [file.name for file in select_entries({"glob": [A, replace(C, entry_count=0)]}, selections)["glob"]] == ["a"]
     with pytest.raises(InvalidRequestError, match="entries names b of data set 'tt'"):
         select_entries({"glob": [A, emptied_b]}, selections)
+    with pytest.raises(InvalidRequestError, match="entries names b of data set 'tt'"):
+        select_entries({"user/dy": [A], "user/tt": [replace(emptied_b, name="new")]}, selections)
 
 
 @pytest.mark.parametrize("moved_file", [B, CHANGED_B, replace(B, name="renamed")])

@@ -9,7 +9,7 @@ from livehist.model.files import FileRecord
 def test_plan_of_an_earlier_release_lists_its_chunks():
     plan = ChunkPlan({name: [FileRecord(name, "Events", 1, 10, name.encode(), (0, 10), ("root",))] for name in "ab"})
     expected = plan.build_chunks(plan.all_chunks)
-    for name in ("_all_files_by_dataset", "_partition_types", "_empty_file_shares", "_version"):
+    for name in ("shared_files", "_partition_types", "_empty_file_shares", "_version"):
         delattr(plan, name)
     loaded = pickle.loads(pickle.dumps(plan))
     assert (loaded.chunks, loaded.shared_files) == (expected, frozenset())

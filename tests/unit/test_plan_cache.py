@@ -1,8 +1,11 @@
 import asyncio
+import pickle
+
+from msgspec.structs import replace
 
 from livehist.errors import UnavailableError
 from livehist.master.queries.plans import PlanCache, PlanPreloader
-from livehist.model.chunks import PLAN_VERSION
+from livehist.model.chunks import PLAN_VERSION, ChunkPlan
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord, Manifest
 from livehist.model.plans import PlanKey
@@ -41,3 +44,11 @@ async def test_follower_keeps_exactly_the_announced_plans_beyond_the_recent_ones
     assert await count_preloaded_chunks(KEYS[1:]) == [6, 4]
     assert store.read_count == 3
     task.cancel()
+
+
+def test_plan_of_a_trial_keeps_no_unread_file_and_counts_the_shared_ones():
+    files = [replace(MANIFEST.files[0], name=f"{index}.root", fingerprint=bytes([index])) for index in range(100)]
+    separate_plan = ChunkPlan({"first": files[:50], "second": files[50:]}, max_events=1)
+    assert b"99.root" not in pickle.dumps(separate_plan)
+    assert separate_plan.count_items() == 2
+    assert ChunkPlan({"first": files, "second": files}, max_events=1).count_items() == 202

@@ -148,6 +148,24 @@ def test_list_without_items_gets_the_widest_record_of_other_chunks(write_skim, f
     assert livehist.run_local(lambda events: events.good.flavor.tolist(), paths[0]).outputs == [[], []]
 
 
+@pytest.mark.parametrize("file_format", ["rntuple", "parquet"])
+def test_nested_list_without_items_fits_records_with_different_fields(write_skim, file_format):
+    values = [{"x": 1, "jets": jets} for jets in ([], [{"pt": 1.0}], [{"pt": 2.0, "flavor": 5}])]
+    paths = write_skim(lambda events: {"good": CHUNK_SIZE * [values[events.event[0] // CHUNK_SIZE]]}, file_format)
+    expected = [value for value in values for _ in range(CHUNK_SIZE)]
+    assert livehist.run_local(lambda events: events.good.tolist(), paths).outputs == expected
+
+
+@pytest.mark.parametrize("file_format", ["rntuple", "parquet"])
+def test_records_in_tuples_keep_their_own_fields(write_skim, file_format):
+    records = [{"pt": 1}, {"pt": 0.5, "flavor": 5}, {"pt": 2}]
+    paths = write_skim(
+        lambda events: {"pairs": CHUNK_SIZE * [[2 * (records[events.event[0] // CHUNK_SIZE],)]]}, file_format
+    )
+    expected = [[record] for record in records for _ in range(CHUNK_SIZE)]
+    assert livehist.run_local(lambda events: events.pairs["1"].tolist(), paths).outputs == expected
+
+
 def test_common_field_without_a_common_type_fails_the_skim(write_skim):
     values = [{"pt": "text"}, {"pt": 1.0, "flavor": 5}, {"pt": 1.0}]
     with pytest.raises(livehist.QueryFailedError, match="column 'good' has the types"):

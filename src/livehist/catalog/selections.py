@@ -120,11 +120,12 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
             else _match_content(file, by_fingerprint[file.fingerprint])
             for file in files
         ]
+        has_match = any(matches)
         unmatched_files = [
             file
             for file, items in zip(files, matches, strict=True)
             if not items and (dataset, file.name) not in unselected_keys
-            if file.entry_count or file.name in named_files  # A file without entries usually has no chunk.
+            if file.entry_count or file.name in named_files or not has_match  # An empty file usually has no chunk.
         ]
         if is_named and unmatched_files:
             _refuse_moved_files(dataset, unmatched_files, omitted_items)

@@ -23,7 +23,7 @@ class PlanCache:
     def __init__(self, connection: LeaderConnection) -> None:
         self._connection = connection
         manifests = LRUCache[object, Manifest](MAX_CACHED_FILES, lambda item: len(item.files) + ENTRY_OVERHEAD)
-        plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: len(item.all_chunks) + ENTRY_OVERHEAD)
+        plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: item.count_items() + ENTRY_OVERHEAD)
         self.get_manifest = cached(manifests, condition=threading.Condition())(self._fetch_manifest)
         self.load_plan = cached(plans, condition=threading.Condition())(self._build_plan)
 

@@ -34,28 +34,31 @@ def _concatenate_arrays(name: str, arrays: list[ak.Array]) -> ak.Array:
 
 def _align_fields(template: Content, reference: Content) -> Content:
     """Give the records in `template`, which has no rows, the fields of those in `reference`, at every depth."""
-    if not (template.fields and reference.fields) or any(
-        item.is_union or item.is_tuple for item in (template, reference)
-    ):
+    if not (template.fields and reference.fields) or template.is_union or reference.is_union:
         return template
     if not reference.is_record:
         return _align_fields(template, reference.content)
     if not template.is_record:
         return template.copy(content=_align_fields(template.content, reference))
+    if (template.is_tuple or reference.is_tuple) and template.fields != reference.fields:
+        return template
     contents = [
         _align_fields(template.content(name), content) if name in template.fields else content.form.length_zero_array()
         for name, content in zip(reference.fields, reference.contents, strict=True)
     ]
-    return RecordArray(contents, reference.fields, 0)
+    return RecordArray(contents, None if template.is_tuple else reference.fields, 0)
 
 
 def _concatenate_column(name: str, tables: Sequence[Table], templates: Sequence[Table]) -> ak.Array:
-    """Parts may differ in a record's fields, as in their columns. Only an untyped list gets those of a template."""
+    """Parts may differ in a record's fields, as in their columns. An untyped list gets those of the widest template."""
     arrays, others = ([item.columns[name] for item in items if name in item.columns] for items in (tables, templates))
-    if candidates := [array for array in arrays if array.fields] or [array for array in others if array.fields]:
-        reference = max(candidates, key=lambda array: len(array.layout.form.columns())).layout
-        others = [ak.Array(_align_fields(ak.to_packed(array).layout, reference)) for array in others]
-    return _concatenate_arrays(name, arrays + others)
+    if not any(array.fields for array in others):
+        return _concatenate_arrays(name, arrays + others)
+    reference = ak.to_packed(arrays[0][:0])
+    for array in sorted(others, key=lambda array: -len(array.layout.form.columns())):
+        arrays.append(ak.Array(_align_fields(ak.to_packed(array).layout, reference.layout)))
+        reference = ak.concatenate([reference, arrays[-1]])
+    return _concatenate_arrays(name, arrays)
 
 
 def _complete_table(table: Table, template: Table) -> Table:

@@ -20,7 +20,6 @@ from livehist.errors import InvalidRequestError
 from livehist.model.entries import (
     MAX_ENTRY_COUNT,
     NO_ENTRIES,
-    SharedFiles,
     encode_entries,
     find_shared_files,
     list_entries,
@@ -188,7 +187,7 @@ class ChunkPlan:
         version: int = PLAN_VERSION,
         empty_files: bool = False,
     ) -> None:
-        self._all_files_by_dataset = dict(files_by_dataset)
+        self.shared_files = find_shared_files(files_by_dataset)  # Includes those of which no entry is read.
         self._partition_types = {name: infer_partition_types(files) for name, files in files_by_dataset.items()}
         files_by_dataset = {
             name: [file for file in files if file.entries != NO_ENTRIES] for name, files in files_by_dataset.items()
@@ -233,14 +232,13 @@ class ChunkPlan:
     def chunks_by_dataset(self) -> dict[str, BitMap]:
         return {name: BitMap() for name in self._dataset_names} | self._group_chunks(list(zip(self._datasets)))
 
-    @cached_property
-    def shared_files(self) -> SharedFiles:
-        """Includes the files of which no entry is read."""
-        return find_shared_files(self._all_files_by_dataset) if len(self._dataset_names) > 1 else frozenset()
+    def count_items(self) -> int:
+        """Return the plan's size for a cache."""
+        return len(self.all_chunks) + len(self.shared_files)
 
     def __setstate__(self, state: dict[str, object]) -> None:
         """The plan in a view that an earlier release has pickled lacks some attributes."""
-        self._all_files_by_dataset, self._empty_file_shares = {}, {}
+        self.shared_files, self._empty_file_shares = frozenset(), {}
         self._partition_types = defaultdict(PartitionTypes)
         vars(self).update(state)
 

@@ -28,6 +28,8 @@ class FileSelection(NamedTuple):
 
 def find_shared_files(files_by_dataset: Mapping[str, Sequence[FileRecord]]) -> SharedFiles:
     """Return the files whose name or fingerprint occurs in several data sets."""
+    if len(files_by_dataset) < 2:
+        return frozenset()
     datasets_by_key = defaultdict[str | bytes, set[str]](set)
     for dataset, files in files_by_dataset.items():
         for file in files:

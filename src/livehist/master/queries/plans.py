@@ -25,7 +25,7 @@ class PlanCache:
         self._plans: WeakValueDictionary[PlanKey, ChunkPlan] = WeakValueDictionary()
         self._locks: WeakValueDictionary[PlanKey, asyncio.Lock] = WeakValueDictionary()
         self._recent: LRUCache[PlanKey, ChunkPlan] = LRUCache(
-            MAX_RECENT_CHUNKS, getsizeof=lambda plan: min(MAX_RECENT_CHUNKS, 100 + len(plan.all_chunks))
+            MAX_RECENT_CHUNKS, getsizeof=lambda plan: min(MAX_RECENT_CHUNKS, 100 + plan.count_items())
         )
 
     def find_plan(self, key: PlanKey) -> ChunkPlan | None:
