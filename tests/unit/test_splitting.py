@@ -225,6 +225,12 @@ def test_explicit_chunk_size_is_split_only_on_request(path):
     assert livehist.run_local(describe_large_call, path, splits=view.splits).outputs == view.outputs
 
 
+def test_analysis_with_settings_of_the_client_is_split(path):
+    with np.printoptions(precision=3):
+        view = livehist.run_local(describe_large_call, path)
+    assert tuple(split.entry for split in view.splits) == EXPECTED_SPLITS
+
+
 def test_given_splits_replace_those_at_large_arrays(path):
     """A worker without the fast paths creates other arrays, so its view may have fewer splits."""
     splits = livehist.run_local(describe_large_call, path).splits

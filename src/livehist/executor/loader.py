@@ -28,6 +28,7 @@ from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
 from livehist.executor.repeated_imports import undo_repeated_changes
 from livehist.executor.snapshot import Origin, Snapshot
+from livehist.executor.splitting import call_unmonitored
 from livehist.executor.state_records import MappingRecord, Record, SetRecord, create_process_records, list_changed_keys
 from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
@@ -108,7 +109,7 @@ class AnalysisLoader:
                 for record in filter(lambda record: record.has_changed(), unchanged_records):  # No change of a chunk.
                     restorations.callback(setattr, record, "saved", record.saved)
                     record.saved = record.read_contents()
-                return self._analysis(events)
+                return call_unmonitored(self._analysis, events)  # Otherwise this frame would exempt it from splits.
 
         return call_analysis if self._call_settings else self._analysis
 
