@@ -5,6 +5,7 @@ a query that writes derived data, or has no chunk at all, ends with one call on 
 derived files count, and it may raise.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 
 from livehist.catalog.derived import build_dataset_name
@@ -31,11 +32,13 @@ class SkippedInputs:
     """Finds the skims that a query omits for some of its `input_names`, as after a return for lack of rows."""
 
     def __init__(self, input_names: Iterable[str], targets: Collection[Target], siblings: Siblings) -> None:
-        self._siblings, self._omitted_names = siblings, siblings.list_omitted_names()
+        self._siblings = siblings
         self._input_names = set(input_names)
         writers = {target.source for target in targets if target.kind != "files"}
         self._silent_names = self._input_names - writers if writers else set()
-        skims = (target for target in targets if target.kind == "snapshot")
+        skims = [target for target in targets if target.kind == "snapshot"]
+        written_pairs = {(target.source, target.name) for target in skims}
+        self._omitted_names = siblings.list_omitted_names(Counter(source for source, _ in written_pairs))
         self._patterns = {pattern for target in skims for pattern in _list_name_patterns(target.name, target.source)}
 
     def is_stale(self, name: str, source_names: Collection[str]) -> bool:

@@ -41,23 +41,27 @@ class Siblings:
         """Return the IDs that link the new version of `name` to the data sets of inputs that the query lacks."""
         return tuple(sorted(self._datasets[name].query_ids & self._unprocessed_ids)) if name in self._datasets else ()
 
-    def list_omitted_names(self) -> set[str]:
-        """Return the unwritten skims of the inputs that lose more of one query's skims than another input does.
+    def list_omitted_names(self, written_counts: Counter[str]) -> set[str]:
+        """Return the unwritten skims of each input that both omits more of one query's and writes fewer than another.
 
-        An output that was removed from the analysis is absent for every input alike.
+        An output that was removed from the analysis is absent for every input alike. `written_counts` has the number
+        of skims that the query writes for each input.
         """
         skims_by_query = defaultdict[str, list[StoredDataset]](list)
         for dataset in self._datasets.values():
             for query_id in dataset.query_ids if dataset.is_skim else ():
                 skims_by_query[query_id].append(dataset)
-        return {name for skims in skims_by_query.values() for name in self._list_surplus_omissions(skims)}
+        groups = skims_by_query.values()
+        return {name for skims in groups for name in self._list_surplus_omissions(skims, written_counts)}
 
-    def _list_surplus_omissions(self, skims: list[StoredDataset]) -> list[str]:
+    def _list_surplus_omissions(self, skims: list[StoredDataset], written_counts: Counter[str]) -> list[str]:
         omitted = [skim for skim in skims if skim.name not in self._written_names]
         counts = Counter(name for skim in omitted for name in skim.source_names)
         writers = {name for skim in skims if skim.name in self._written_names for name in skim.source_names}
-        if not (writers := writers & self._input_names):
-            return []
-        min_count = min(counts[name] for name in writers)
-        surplus_inputs = {name for name in self._input_names.intersection(counts) if counts[name] > min_count}
+        count_pairs = {(counts[name], written_counts[name]) for name in writers & self._input_names}
+        surplus_inputs = {
+            name
+            for name in self._input_names.intersection(counts)
+            if any(counts[name] > pair[0] and written_counts[name] < pair[1] for pair in count_pairs)
+        }
         return [skim.name for skim in omitted if surplus_inputs.issuperset(skim.source_names)]
