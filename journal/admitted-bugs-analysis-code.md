@@ -28,7 +28,7 @@ Leads of the models that tested analysis code:
 | `pkgutil.iter_modules` finds nothing in a withheld directory. | Fixed: it lists the client's names, and importing one fails the query. |
 | A pool of random numbers with a position starts again in every chunk. | No fix: no chunk can know how many numbers the others use, and the pool cannot be told from a table. |
 | A script's logging level does not reach the workers. | No bug: it selects the client's own output. A module's level is set on both. |
-| A `None` in a `ContextVar` or `threading.local` loses to a default at the call site. | [Fixed](bug-context_variable_set_to_none_ignored.md). |
+| A `None` in a `ContextVar` or `threading.local` loses to a default at the call site. | Open: [a fix was reverted](bug-context_variable_set_to_none_ignored.md). |
 | The entries of `os.scandir` are no `os.DirEntry` if the code names file times. | Fixed: `isinstance` and `repr` give what they do for the original. |
 | A `ProcessPoolExecutor` that `functools.cache` keeps leaks its processes. | Not reproduced: ten chunks had at most four children, against twenty with 188a457. |
 | `joblib.Parallel` with a module's functions, and `Pool.map` with a script's, fail. | Reproduced, also with 188a457; both fail with the library's error. joblib's new interpreters lack the import hook, and an executor's `__main__` lacks the script's functions. Such interpreters would also lack the guard of withheld inputs and the chunk's seed, so the error would become a silent difference. A slot has one core, so a plain loop is as fast. |

@@ -55,12 +55,16 @@ def test_other_thread_constructs_a_shipped_thread_local_object_with_its_argument
     [
         ("CUT = contextvars.ContextVar('cut', default=20)", "CUT.get()", "CUT.set(None)"),
         ("class Local(threading.local): cut = 20\nLOCAL = Local()", "LOCAL.cut", "LOCAL.cut = None"),
-        ("CUT = contextvars.ContextVar('cut')", "CUT.get(20)", "CUT.set(None)"),
-        ("LOCAL = threading.local()", "getattr(LOCAL, 'cut', 20)", "LOCAL.cut = None"),
     ],
 )
 def test_none_that_overrides_a_default_is_shipped(project, source, expression, change):
     assert run_with_change(project, source, expression, change) == ([None] * 3, [None] * 3)
+
+
+def test_thread_local_object_that_a_trial_call_resets_to_none_stays_that_of_its_holder(project):
+    source = "LOCAL = threading.local()\nHOLDER = [LOCAL, threading.Lock()]\n"
+    source += "def get_cut(): LOCAL.cut = 20; cut = getattr(HOLDER[0], 'cut', 1); LOCAL.cut = None; return cut"
+    assert run_with_change(project, source, "get_cut()", "get_cut()") == ([20] * 3, [20] * 3)
 
 
 def test_thread_pool_of_a_module_is_not_a_change(project):

@@ -94,6 +94,13 @@ def test_instance_of_a_jitclass_is_shipped(project):
     assert project.compute_outputs(analysis) == [1] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="None may also be what a trial call has left, or stand for a resource")
+def test_none_in_a_context_variable_overrides_a_default_at_the_call_site(project):
+    source = "import contextvars\nCUT = contextvars.ContextVar('cut')\ndef process(events): return [CUT.get(20)]"
+    (analysis := project.load_module(source)).__globals__["CUT"].set(None)
+    assert project.compute_outputs(analysis) == [None] * 3
+
+
 @pytest.mark.xfail(
     strict=True, reason="an attribute that __getstate__ omits may be a credential or describe a resource"
 )

@@ -32,7 +32,7 @@ from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
 from livehist.shipping.temporary_files import compute_file_digests, list_matching_paths
-from livehist.shipping.value_digests import compute_digest, list_none_names
+from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR"})  # A worker has its own.
@@ -77,7 +77,6 @@ class _Request(NamedTuple):
     directories: frozenset[str]
     digests: tuple[tuple[Variable, bytes], ...]
     sentinel_names: tuple[tuple[str, ...], ...]  # For each item of `digests`.
-    none_names: tuple[frozenset[str] | None, ...]  # Likewise.
     overrides: tuple[tuple[str, str | None], ...] = ()
     constants: frozenset[Variable] | None = None
 
@@ -143,7 +142,6 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     del sys.argv[1:]
     digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {}, [])
     sentinel_names, sentinels = dict(zip(digests, request.sentinel_names, strict=True)), dict[int, Variable]()
-    none_names = dict(zip(digests, request.none_names, strict=True))
     _record_opened_paths(comparison.opened_paths, directory)
     temporary_patterns = _record_temporary_names()
 
@@ -160,8 +158,6 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             return False
         if isinstance(value, str | Path) and "-packages/" in str(value) and directory not in str(value):
             return str(value) != str(client_values[variable])  # Digests omit the installation, which is the same here.
-        if (names := none_names[variable]) and (own := list_none_names(value)) is not None and names - own:
-            return True
         _evaluate_cached_properties(value, client_values[variable])
         digest = variable.compute_digest(value, [directory, *request.directories])
         return digests[variable] != digest or sentinel_names[variable] != list_sentinel_names(value, sentinels)
@@ -305,7 +301,6 @@ def compare_with_import(
         directories,
         tuple((variable, variable.compute_digest(value, directories)) for variable, value in values.items()),
         tuple(list_sentinel_names(value, sentinels) for value in values.values()),
-        tuple(map(list_none_names, values.values())),
     )
     comparison = _run_comparison(request, files.contents, values)
     if overrides:

@@ -158,20 +158,6 @@ def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -
     return settings
 
 
-def list_none_names(value: Any) -> frozenset[str] | None:
-    """Return the names that hold None in a thread-local object or context variable, which its digest may omit.
-
-    Return None for any other value, and if it holds a resource, for which None may stand in another process.
-    """
-    if type(value) is not ContextVar and not issubclass(type(value), threading.local):
-        return None
-    with suppress(Exception):
-        AnalysisPickler().dump_bytes(value)
-        values = get_context_values(value) if type(value) is ContextVar else vars(value)
-        return frozenset(name for name, item in values.items() if item is None)
-    return None
-
-
 def _list_database_rows(connection: Any) -> list[str]:
     """The bytes of a file change with each transaction. A database in memory may be a cache."""
     has_file = any(row[2] for row in connection.execute("PRAGMA database_list"))
