@@ -2,17 +2,20 @@
 
 **Found by** an independent model that tested the fixes of script state.
 
-**Symptom.** A constant from a vector failed the query with `AttributeError`, if only the script had called `vector.register_awkward()`.
+**Symptom.** A constant from a vector failed the query with `AttributeError`, if only the script had called `vector.register_awkward()`. So did
+a method of an array that the import had created.
 
 **Cause.** Behaviors are part of the pickle, which may refer to the modules and is loaded after them.
 
-**Fix.** A second pickle has only the registrations. If an import fails, other than for a missing package, the executor loads it and repeats
-that import. The comparison with the client's values follows as usual, and repairs what the first attempt has left in other modules.
+**Fix.** If the client has all of vector's behaviors, an executor registers them before the imports. They refer to none of the user's code,
+and every template has imported vector.
 
-A prototype loaded that pickle before all imports. A behavior from one of the user's modules would then import that module ahead of the
-client's order and assignments, also in analyses that work without it.
+**What remains.** With other behaviors that only the script registers, such a query still fails. Register them in a module.
 
-**Cost.** 5 ms and 17 kB per submission with the behaviors of vector and NanoAOD. Registrations of over 1 MiB are not sent twice, so such an
-import still fails.
+| Attempt | Outcome |
+| --- | --- |
+| Load a second pickle of all behaviors before the imports | One from the user's modules imports that module ahead of the client's order and assignments. |
+| Load it once an import fails, and repeat that import (be376e0) | Reverted, since a model that tested it found two silent errors. `__subclasses__()` listed a class of the first attempt too, and a module's array had a copy of the script's class with stale globals. |
 
-**Test.** `test_import_of_a_module_may_use_a_behavior_of_the_script` in tests/unit/test_script_state.py.
+**Tests.** `test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_registers` and the next two in tests/unit/test_script_state.py,
+the last of which is an expected failure.

@@ -307,29 +307,36 @@ def test_generic_function_of_a_cell_keeps_its_implementations(project):
     assert project.compute_outputs(analysis) == 9
 
 
-@pytest.mark.parametrize(
-    "registration",
-    [
-        "import vector; vector.register_awkward()",
-        "import mixins; awkward.behavior.update(mixins.behavior)",
-        "awkward.behavior['*', 'Vector2D'] = type('Vectors', (awkward.Array,), {'x': property(lambda self: self.rho)})",
-    ],
-)
-def test_import_of_a_module_may_use_a_behavior_of_the_script(project, registration):
-    source = "import awkward\nclass Vectors(awkward.Array): x = property(lambda self: self.rho)\n"
-    project.write_file("mixins.py", source + "behavior = {('*', 'Vector2D'): Vectors}")
-    project.write_file("registry.py", "NAMES = []")
-    source = "import awkward, registry\nregistry.NAMES.append('beam')\nSCALE = 1\n"
-    source += "X = awkward.zip({'rho': [2.0], 'phi': [0.0]}, with_name='Vector2D').x\n"
-    project.write_file("beam.py", source + "@awkward.mixin_class(awkward.behavior)\nclass Beam: pass")
-    source = f"""
-        import awkward
-        {registration}
-        import beam, registry
-        beam.SCALE = 3
-        result = run_query(lambda _: [float(beam.X[0]) * beam.SCALE, *registry.NAMES], chunk_size=15)
+@pytest.mark.parametrize("statement", ["X = BEAM.x", "pass"])
+def test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_registers(project, statement):
+    project.write_file("weights.py", "class Weight: pass")
+    source = "import awkward, weights\nclass Pileup(weights.Weight): pass\n"
+    source += f"BEAM = awkward.zip(dict(rho=[2.0], phi=[0.0]), with_name='Vector2D')\n{statement}"
+    project.write_file("beam.py", source)
+    source = """
+        import vector
+        vector.register_awkward()
+        import beam, weights
+        result = run_query(lambda _: [float(beam.BEAM.x[0]), len(weights.Weight.__subclasses__())], chunk_size=15)
     """
-    assert run_script(project, source) == [6.0, "beam"] * 2
+    assert run_script(project, source) == [2.0, 1] * 2
+
+
+def test_behaviors_of_vector_are_absent_unless_the_script_registers_them(project):
+    source = "import awkward, vector.backends.awkward\nresult = run_query(lambda _: ['Vector2D' in awkward.behavior])"
+    assert run_script(project, source) == [False]
+
+
+@pytest.mark.xfail(strict=True, reason="the script's classes are part of the pickle, which is loaded after the modules")
+def test_import_of_a_module_may_use_a_behavior_that_the_script_defines(project):
+    project.write_file("beam.py", "import awkward\nX = awkward.zip({'rho': [2.0]}, with_name='Beam').x")
+    source = """
+        import awkward
+        awkward.behavior['*', 'Beam'] = type('Beams', (awkward.Array,), {'x': property(lambda self: self.rho)})
+        import beam
+        result = run_query(lambda _: float(beam.X[0]))
+    """
+    assert run_script(project, source) == 2.0
 
 
 def test_modules_of_a_withheld_directory_are_listed(project):

@@ -8,7 +8,7 @@ import enum
 import importlib
 import os
 import sys
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -41,17 +41,6 @@ _PTRACE_ADVICE = (
 )
 
 
-def _call_and_catch(function: Callable[..., object], *arguments: Any) -> type[BaseException] | None:
-    """Return the type of the exception that the call raises, if any."""
-    try:
-        function(*arguments)
-    except MemoryError:
-        raise
-    except (Exception, SystemExit) as error:
-        return type(error)
-    return None
-
-
 class ImportCheck:
     """`directories` are the executor's counterparts of the client's working directory and import roots.
 
@@ -77,22 +66,23 @@ class ImportCheck:
             *(str(path) for directory in directories for path in (directory, directory.resolve())),
         ]
 
-    def import_modules(self, pickled_behaviors: bytes) -> None:
-        """Repeat the client's imports and assignments of literals, and give the variables the client's values.
-
-        `pickled_behaviors` is loaded only once an import fails, since it may import modules ahead of their order.
-        """
+    def import_modules(self) -> None:
+        """Repeat the client's imports and assignments of literals, and give the variables the client's values."""
         module_names = self._expected.module_names
         other_names = [name for name in self._constants if name not in module_names]
         for name in other_names:
             assign_constants(name, self._constants[name])
         for name in module_names:
-            error_type = _call_and_catch(importlib.import_module, name)
-            if error_type and not issubclass(error_type, ImportError) and pickled_behaviors:
-                _call_and_catch(AnalysisUnpickler(pickled_behaviors).load)
-                error_type, pickled_behaviors = _call_and_catch(importlib.import_module, name), b""
-            if error_type is None:  # Otherwise the import is repeated, and reports its error, if the analysis needs it.
-                self._assign_constants(name)
+            try:
+                importlib.import_module(name)
+            except MemoryError:
+                raise
+            except (
+                Exception,
+                SystemExit,
+            ):  # The import is repeated, and reports its error, if the analysis needs the module.
+                continue
+            self._assign_constants(name)
         for name in other_names if module_names else ():  # A module may have assigned its own value to a package.
             self._assign_constants(name)
         self._check_variables()

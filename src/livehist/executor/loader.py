@@ -34,7 +34,7 @@ from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
-from livehist.shipping.behaviors import list_behavior_data
+from livehist.shipping.behaviors import list_behavior_data, register_vector_behaviors
 from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
@@ -86,7 +86,8 @@ class AnalysisLoader:
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
-        self._pickled_layouts, self._pickled_behaviors = environment.pickled_layouts, environment.pickled_behaviors
+        self._pickled_layouts = environment.pickled_layouts
+        self._has_vector_behaviors = environment.has_vector_behaviors
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
         self._call_settings, self._process_records = CallSettings(environment.call_settings), list[Record]()
         set_client_digests(environment.generator_digests)
@@ -198,8 +199,10 @@ class AnalysisLoader:
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
+        if self._has_vector_behaviors:
+            register_vector_behaviors()
         with self.input_guard.tolerate_imports():
-            self._import_check.import_modules(self._pickled_behaviors)
+            self._import_check.import_modules()
         reorder_module_sets(self._module_set_orders)
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()

@@ -55,7 +55,7 @@ class QueryEnvironment(Struct, frozen=True):
     file_times: dict[bytes, tuple[int, int]] = {}
     pickled_layouts: dict[int, SetLayout] = {}
     module_layouts: dict[str, list[SetLayout]] = {}
-    pickled_behaviors: bytes = b""
+    has_vector_behaviors: bool = False
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:
