@@ -399,3 +399,23 @@ def test_settings_of_a_module_that_a_function_imports_override_those_of_the_scri
     assert actual == expected
     assert expected[1:5] == ["[+0.333]", "0.33333", False, True]
     assert "imported again" not in capfd.readouterr().err
+
+
+def test_settings_of_an_import_end_with_a_block_around_it(project):
+    project.write_file(
+        "quiet.py", "import numpy, warnings\nnumpy.seterr(all='ignore')\nwarnings.simplefilter('ignore')"
+    )
+    source = """
+        import numpy, warnings
+        numpy.seterr(all="raise")
+        warnings.simplefilter("ignore")
+        warnings.simplefilter("error", UserWarning)
+        def process(events):
+            with numpy.errstate(), warnings.catch_warnings():
+                import quiet
+            try: warnings.warn("text")
+            except UserWarning: return [numpy.geterr()["divide"]]
+            return ["not raised"]
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == ["raise"] * 3

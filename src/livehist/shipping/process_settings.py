@@ -99,6 +99,8 @@ class CallSettings:
 
     def __init__(self, literal: str) -> None:
         self._settings: dict[str, Any] = ast.literal_eval(literal) if literal else {}
+        self._import_values: dict[tuple[str, str], Any] = {}
+        self._import_filters: list[tuple[_Filter, object]] = []  # Each with its item of `warnings.filters`.
 
     def __bool__(self) -> bool:
         return bool(self._settings)
@@ -112,7 +114,17 @@ class CallSettings:
                 stack.enter_context(warnings.catch_warnings())
                 warnings.resetwarnings()
                 _prepend_filters(filters)
+            stack.callback(self._keep_lasting_settings)
             yield
+
+    def _keep_lasting_settings(self) -> None:
+        """Keep what the imports of this call have set, unless a block around them, such as `errstate`, has undone it."""
+        for (name, key), value in self._import_values.items():
+            if _read_values()[name][key] == value:
+                self._settings[name][key] = value
+        if filters := [item for item, entry in self._import_filters if entry in warnings.filters]:
+            self._settings["warnings"] = list(dict.fromkeys([*filters, *self._settings["warnings"]]))
+        self._import_values, self._import_filters = {}, []
 
     @contextmanager
     def adopt_import_settings(self, is_shipped: bool) -> Iterator[None]:
@@ -130,11 +142,11 @@ class CallSettings:
                 yield
                 new_filters = list(itertools.takewhile(_IMPORT_FILTER.__ne__, _list_warning_filters()))
             if is_shipped:
-                self._settings["warnings"] = list(dict.fromkeys([*new_filters, *filters]))
                 _prepend_filters(new_filters)
+                self._import_filters[:0] = zip(new_filters, warnings.filters, strict=False)
         for name, values in _read_values().items():
-            if name in self._settings:
-                self._settings[name] |= {key: item for key, item in values.items() if item != earlier_values[name][key]}
+            changes = {(name, key): item for key, item in values.items() if item != earlier_values[name][key]}
+            self._import_values |= changes if name in self._settings else {}
 
 
 def has_arguments() -> bool:
