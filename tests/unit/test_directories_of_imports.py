@@ -37,3 +37,13 @@ def test_value_that_the_import_reads_from_a_directory_that_it_creates_is_that_of
     project.write_file("tables/scale.txt")
     source = f"{HEADER}(HERE / 'tables').mkdir(exist_ok=True)\nCOUNT = len(list(HERE.glob('tables/*')))\n"
     assert project.compute_outputs(project.load_module(source + "def process(events): return COUNT")) == 3
+
+
+@pytest.mark.parametrize(
+    "block", ["try: create_cache()\nexcept OSError: pass", "with suppress(OSError): create_cache()"]
+)
+def test_import_with_a_fallback_for_a_read_only_directory_takes_it(project, block):
+    source = f"{HEADER}import tempfile\nfrom contextlib import suppress\ndirectories = [tempfile.gettempdir()]\n"
+    source += "def create_cache(): os.makedirs(HERE / 'cache', exist_ok=True); directories.append(HERE / 'cache')\n"
+    source += f"{block}\ntempfile.TemporaryFile(dir=directories[-1]).close()\ndel directories\n"
+    assert project.compute_outputs(project.load_module(source + "def process(events): return len(events)")) == 30

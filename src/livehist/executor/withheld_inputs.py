@@ -4,6 +4,7 @@ Both are absent in an executor, so a default value, or a correction that is skip
 than the same code on the client.
 """
 
+import dis
 import errno
 import functools
 import os
@@ -61,6 +62,16 @@ def _find_running_import() -> FrameType | None:
 def _is_copy_destination(path: Any) -> bool:
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if _get_module_name(frame) == "shutil")
     return any(frame.f_locals.get("dst") == path for frame in frames)
+
+
+def _may_catch_error() -> bool:
+    """Return whether a library makes the current call, or any of the user's frames is in a `try` or `with` block."""
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe()) if _is_user_frame(frame)]
+    return not _is_user_frame(_find_caller()) or any(
+        entry.start <= frame.f_lasti < entry.end
+        for frame in frames
+        for entry in dis.Bytecode(frame.f_code).exception_entries  # type: ignore[attr-defined]
+    )
 
 
 class _MissingPackageFinder:
@@ -213,12 +224,13 @@ class WithheldInputGuard:
     def tolerate_missing_directory(self, path: Any, error: OSError) -> bool:
         """Return whether an import may ignore the `error` of creating `path`, as for plots that only the client saves.
 
-        That is so for the client's directories in read-only ones. A later use of one is refused like any lookup.
+        That is so for the client's directories in read-only ones, unless the code may have a fallback for that error.
+        A later use of such a directory is refused like any lookup.
         """
         absolute_path = os.path.abspath(os.fsdecode(path))
         if error.errno != errno.EROFS and os.path.dirname(absolute_path) not in self._missing_directories:
             return False
-        is_withheld = self.directory.find_withheld_path(path, lambda: _is_user_frame(_find_caller())) is not None
+        is_withheld = not _may_catch_error() and self.directory.find_withheld_path(path, lambda: True) is not None
         if is_tolerated := is_withheld and self._tolerate_lookup():
             self._missing_directories.add(absolute_path)
         return is_tolerated
