@@ -150,9 +150,22 @@ def test_value_of_a_secret_option_is_shipped_if_its_name_is_quoted_and_fails_oth
 def test_withheld_value_of_a_secret_option_fails_as_a_dict_key(project, monkeypatch):
     monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
     project.write_file("config.py", "import sys\nERA = sys.argv[-1]\ndef get_setting(name): return globals()[name]")
-    source = "import config\ndef process(events): return {'UL' + str(2018): 2}.get(config.get_setting('ERA'), 1)"
+    source = (
+        "import config\ndef process(events): return {'UL' + str(2018): 2}.get(config.get_setting('era'.upper()), 1)"
+    )
     with pytest.raises(LivehistError, match="could not be shipped"):
         project.compute_outputs(project.load_cell(source))
+
+
+@pytest.mark.parametrize(
+    "lookup", ["getattr(\nconfig, 'ERA')", "config.get_setting('ERA')", "vars(config)[config.NAME]"]
+)
+def test_value_of_a_key_option_is_shipped_if_any_string_has_its_name(project, monkeypatch, lookup):
+    monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
+    source = "import sys\nERA, NAME = sys.argv[-1], 'ERA'\ndef get_setting(name): return globals()[name]"
+    project.write_file("config.py", source)
+    analysis = project.load_cell(f"import config\ndef process(events): return [{lookup}]")
+    assert project.compute_outputs(analysis) == ["UL2018"] * 3
 
 
 def test_value_of_a_secret_option_is_shipped_if_a_function_of_a_module_looks_it_up(project, monkeypatch):

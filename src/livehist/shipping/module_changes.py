@@ -30,7 +30,7 @@ from livehist.shipping.iterated_sets import (
     list_iterated_variables,
     pickle_module_set_orders,
 )
-from livehist.shipping.local_modules import ModuleCollector, get_module_name
+from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
     Variable,
@@ -57,7 +57,8 @@ from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest, is_unusable_connection
 
 _MIN_SECRET_LENGTH = 6
-_SECRET_OPTION = re.compile(r"\0--?[\w-]*(?:auth|key|passw|secret|token)[\w-]*[=\0]([^\0-][^\0]*)", re.IGNORECASE)
+_SECRET_OPTION = r"(?i)\0--?[\w-]*(?:%s)[\w-]*[=\0]([^\0-][^\0]*)"
+_SECRET_WORDS = "auth|passw|secret|token"
 # Code that uses one of these can reach the members of a package that no import statement names.
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
@@ -217,17 +218,25 @@ def _is_command_line(value: Any) -> bool:
     return is_text_list and bool(sys.argv[1:]) and list(value) in (sys.argv, sys.argv[1:])
 
 
-def _list_secret_arguments() -> list[bytes]:
-    """Return the values of the options that are named like credentials."""
-    texts = _SECRET_OPTION.findall("\0".join(sys.argv))
+def _list_secret_arguments(includes_keys: bool) -> list[bytes]:
+    """Return the values of the options that are named like credentials. A key may be none, as in `--era-key`."""
+    texts = re.findall(_SECRET_OPTION % (_SECRET_WORDS + "|key" * includes_keys), "\0".join(sys.argv))
     return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
+
+
+def _is_mentioned(name: str, pickler: AnalysisPickler, files: BundleFiles) -> bool:
+    """Return whether any shipped code has the string `name`, which may reach `getattr` indirectly."""
+    pattern = re.compile(rb"['\"]%s['\"]" % re.escape(name.encode()))
+    sources = (content for path, content in files.contents.items() if path.endswith(".py"))
+    codes = (code for function in pickler.functions for code in iter_code_objects(function.__code__))
+    return any(name in code.co_consts for code in codes) or any(map(pattern.search, sources))
 
 
 def _select_value(variable: Variable, value: Any, is_named: bool, is_quoted: bool, secrets: Collection[bytes]) -> Any:
     """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
     if not (is_named or is_quoted) and _is_command_line(value):
         return ChangedValueThatCannotBePickled()
-    content, secrets = _pickle_value(variable, value), [*secrets, *([] if is_quoted else _list_secret_arguments())]
+    content = _pickle_value(variable, value)
     if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
         return value
     if is_named or variable.is_defined_as(value):
@@ -306,7 +315,10 @@ def find_module_changes(
     quoted_names = find_reflected_names(users, module_names) if has_unnamed_changes else set()
     for variable in comparison.differences:
         is_named, is_quoted = variable.global_name in used_names, variable.global_name in quoted_names
-        changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets)
+        arguments = []
+        if not (is_named or is_quoted):
+            arguments = _list_secret_arguments(includes_keys=not _is_mentioned(variable.global_name, pickler, files))
+        changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets + arguments)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
     own_values = {key: value for key, value in used_values.items() if key not in comparison.library_variables}
