@@ -70,6 +70,7 @@ def _may_catch_error() -> bool:
     return not _is_user_frame(_find_caller()) or any(
         entry.start <= frame.f_lasti < entry.end
         for frame in frames
+        if _get_module_name(frame) != "__main__"  # That of the executor itself.
         for entry in dis.Bytecode(frame.f_code).exception_entries  # type: ignore[attr-defined]
     )
 

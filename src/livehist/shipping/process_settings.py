@@ -118,7 +118,7 @@ class CallSettings:
             yield
 
     def _keep_lasting_settings(self) -> None:
-        """Keep what the imports of this call have set, unless a block around them, such as `errstate`, has undone it."""
+        """Keep what this call's imports have set, unless a block around them, such as `errstate`, has undone it."""
         for (name, key), value in self._import_values.items():
             if _read_values()[name][key] == value:
                 self._settings[name][key] = value
