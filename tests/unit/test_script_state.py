@@ -127,12 +127,14 @@ def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(proje
     assert run_script(project, source) == run_script(project, source)
 
 
-def test_later_call_of_seed_without_an_argument_leaves_toys_distinct(project):
-    source = """
+@pytest.mark.parametrize("function", ["numpy.random.seed", "set_seed"])
+def test_later_call_of_seed_without_an_argument_leaves_toys_distinct(project, function):
+    source = f"""
         import numpy
+        from numpy.random import seed as set_seed
         result = []
         for seed in (1, 2):
-            numpy.random.seed(seed)
+            {function}(seed)
             result.append(run_query(lambda _: numpy.random.random()))
         numpy.random.seed()
     """
@@ -165,8 +167,8 @@ def test_any_seed_counts_beside_a_call_without_an_argument(project, statement):
 @pytest.mark.parametrize(
     "statements",
     [
-        ["def main(): random.seed(), numpy.random.seed(), random.random(), numpy.random.random(700)", "main()"],
-        ["numpy.random.seed(1), random.seed(1)", "numpy.random.seed(), random.seed()"],
+        ["def main(): random.seed(); numpy.random.seed(); random.random(), numpy.random.random(700)", "main()"],
+        ["numpy.random.seed(1), random.seed(1)", "numpy.random.seed(); random.seed()"],
     ],
 )
 def test_entropy_of_the_script_does_not_select_the_streams(project, statements):

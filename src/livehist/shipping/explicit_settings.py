@@ -155,7 +155,7 @@ class ScriptCalls:
         return any(value is function for value in values for function in functions)
 
     def has_call_without_arguments(self, name: str) -> bool:
-        return any(setting.name == name and not setting.has_arguments for setting in self.settings)
+        return any(item.name == name and item.is_statement and not item.has_arguments for item in self.settings)
 
     def may_pass_arguments(self, name: str) -> bool:
         """Return whether the script or its `code` may call a function `name` with arguments."""

@@ -37,6 +37,12 @@ def _is_continuation(first_state: Sequence[int], state: Sequence[int]) -> bool:
     return False
 
 
+def _has_integer_seed(state: Sequence[int]) -> bool:
+    """Return whether nothing was drawn since `np.random.seed` of an integer, which is then the first word."""
+    seeded_state: Any = np.random.RandomState(state[0]).get_state()
+    return bool(list(state[:-1]) == seeded_state[1].tolist())
+
+
 def _has_entropy_seed(state: Sequence[int]) -> bool:
     """Return whether `state` is that of a `seed()` without an argument.
 
@@ -58,8 +64,12 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     A generator does not keep its seed. Its digest stays while the script only draws, so that two queries agree.
     """
     may_use_entropy = calls.has_call_without_arguments("seed")
-    if may_use_entropy and not calls.may_pass_arguments("seed"):
-        return {}
+    has_arguments = may_use_entropy and calls.may_pass_arguments("seed")
+
+    def is_seeded(state: Sequence[int]) -> bool:
+        """A call under another name, as of an alias, has unknown arguments."""
+        return not may_use_entropy or (not _has_entropy_seed(state) if has_arguments else _has_integer_seed(state))
+
     states: dict[str, Sequence[int]] = {}
     if calls.has_call(random, "seed"):
         states["random"] = random.getstate()[1]
@@ -70,5 +80,5 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
         for name, state in states.items():
             if name not in _first_states or not _is_continuation(_first_states[name], state):
                 _first_states[name] = state
-        names = [name for name in states if not (may_use_entropy and _has_entropy_seed(_first_states[name]))]
+        names = [name for name in states if is_seeded(_first_states[name])]
         return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in names}
