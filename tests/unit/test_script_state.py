@@ -421,3 +421,29 @@ def test_settings_of_an_import_end_with_a_block_around_it(project):
         result = run_query(process, chunk_size=10)
     """
     assert run_script(project, source) == ["raise"] * 3
+
+
+def test_settings_of_an_import_end_with_a_block_around_it_if_the_script_has_none(project):
+    project.write_file("strict.py", "import decimal, numpy\nnumpy.seterr(all='raise')\ndecimal.getcontext().prec = 5")
+    source = """
+        import decimal, numpy
+        def process(events):
+            with numpy.errstate():
+                import strict
+            return [numpy.geterr()["divide"], decimal.getcontext().prec]
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == ["warn", 5] * 3
+
+
+def test_settings_of_a_module_that_each_chunk_imports_do_not_accumulate(project):
+    project.write_file("toys.py", "import decimal, random\nOFFSET = random.random()\ndecimal.getcontext().prec += 2")
+    source = """
+        import decimal
+        decimal.getcontext().prec = 4
+        def process(events):
+            import toys
+            return [decimal.getcontext().prec]
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == [6] * 3

@@ -90,6 +90,7 @@ class AnalysisLoader:
         self._has_vector_behaviors = environment.has_vector_behaviors
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
         self._call_settings, self._process_records = CallSettings(environment.call_settings), list[Record]()
+        self._settings_before_imports: dict[Record, Any] = {}  # Of the process records that this call's imports saved.
         set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
@@ -117,6 +118,10 @@ class AnalysisLoader:
     def list_changed_records(self) -> list[Record]:
         """Return what the last call of `analysis`, which must have ended, has changed."""
         if self._changed_records is None:
+            while self._settings_before_imports:
+                record, contents = self._settings_before_imports.popitem()
+                if record.read_contents() == contents:  # A block around the import, such as `errstate`, has undone it.
+                    record.saved = contents
             self._changed_records = self.snapshot.list_changed_records()
         return self._changed_records
 
@@ -193,6 +198,7 @@ class AnalysisLoader:
 
     def _load_analysis(self) -> None:
         self._function_caches.start_load()
+        self._call_settings.forget_imports()
         previous_snapshot = self.snapshot
         self._analysis, self.snapshot = None, Snapshot(self._library_objects)
         self._working_directory.enter_directory()
@@ -278,6 +284,8 @@ class AnalysisLoader:
             yield
         for record, contents in snapshot.read_changes().items():
             if record not in earlier_changes:
+                if record in self._process_records:
+                    self._settings_before_imports.setdefault(record, record.saved)
                 record.saved = contents
             elif isinstance(record, MappingRecord):
                 keys = list_changed_keys(earlier_changes[record], contents)

@@ -98,7 +98,12 @@ class CallSettings:
     """Those of `encode_call_settings`. They apply only to the analysis, and not to the merging of its outputs."""
 
     def __init__(self, literal: str) -> None:
-        self._settings: dict[str, Any] = ast.literal_eval(literal) if literal else {}
+        self._literal = literal
+        self.forget_imports()
+
+    def forget_imports(self) -> None:
+        """Return to the client's settings, for modules that will run again."""
+        self._settings: dict[str, Any] = ast.literal_eval(self._literal) if self._literal else {}
         self._import_values: dict[tuple[str, str], Any] = {}
         self._import_filters: list[tuple[_Filter, object]] = []  # Each with its item of `warnings.filters`.
 
