@@ -53,8 +53,8 @@ def generate_mutations(samples, count):
         yield data
 
 
-def test_version_7_encoding_is_stable():
-    assert frames.encode_frame(Hello("t", None)) == b"LH\x07\x00\x05\x00\x00\x00\x93\x00\xa1t\xc0"
+def test_version_8_encoding_is_stable():
+    assert frames.encode_frame(Hello("t", None)) == b"LH\x08\x00\x05\x00\x00\x00\x93\x00\xa1t\xc0"
     assert [frames.decode_body(frames.encode_frame(frame)[frames.PREFIX.size :]) for frame in FRAMES] == FRAMES
 
 
