@@ -22,4 +22,4 @@
 
   The last three are still refused if the skims' names contain the samples'. In all four, the old skim has exactly the rows
   of the query that its `origin` names, and a `Snapshot` without rows empties it.
-- **Tests:** `tests/cluster/test_omitted_skims.py`; `tests/unit/test_skipped_inputs.py`, with the last three rows as expected failures.
+- **Tests:** `tests/cluster/test_omitted_skims.py`; `tests/unit/test_skipped_inputs.py`, with these rows as expected failures.
