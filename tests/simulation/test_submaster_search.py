@@ -49,6 +49,22 @@ def test_workers_stay_if_their_submaster_is_only_the_last_to_regain_the_leader(m
     run_script(monkeypatch, cut_leader, replicas=UNREPLICATED, options=OPTIONS)
 
 
+@pytest.mark.parametrize(
+    ("unavailable_timeout", "outage_seconds", "expected_parent"), [(60, 40, "s1"), (30, 22, "s0"), (600, 52, "s0")]
+)
+def test_worker_keeps_its_chunks_until_its_data_could_be_missing(
+    monkeypatch, unavailable_timeout, outage_seconds, expected_parent
+):
+    async def cut_submaster(script):
+        await script.wait_for_coverage()
+        script.cut_link("s1", "m0")
+        await asyncio.sleep(outage_seconds)
+        assert list_parents(script) == [expected_parent] * 2
+        assert await script.wait_for_status(timeout=60) is Status.COMPLETE
+
+    run_script(monkeypatch, cut_submaster, replicas=UNREPLICATED, options={"unavailable_timeout": unavailable_timeout})
+
+
 def test_worker_of_another_cluster_gets_no_reply(monkeypatch):
     """The leader would count it as foreign at the other site, and might then refuse its clients."""
 
@@ -63,7 +79,7 @@ def test_worker_of_another_cluster_gets_no_reply(monkeypatch):
             patches.setattr(worker, "handle_message", lambda item: (messages.append(item), handle_message(item)))
             patches.setattr(worker._network, "send", lambda to, item: (messages.append(item), send(to, item)))
             patches.setattr(script.world.hosts["s1"].server._identity, "matches_cluster", lambda _: True)
-            await asyncio.sleep(20)
+            await asyncio.sleep(45)
         assert {type(item) for item in messages} & {Probe, ProbeReply} == {Probe}
         assert list_parents(script) == ["s1", "s0"]
         assert await script.wait_for_status(timeout=60) is Status.COMPLETE

@@ -102,7 +102,9 @@ class WorkerMachine:
 
     def receive_search_reply(self, index: int, now: float) -> None:
         if self._search is not None and self._search.confirm_candidate(index, now):
-            self._attach(index, now)
+            timeouts = [queue.spec.options.unavailable_timeout for queue in self._queues.values()]
+            if self._search.may_discard_chunks(timeouts, now):
+                self._attach(index, now)
 
     def drain_chunks(self) -> bool:
         """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""

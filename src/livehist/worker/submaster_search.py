@@ -6,6 +6,9 @@ from livehist.control.parent import SILENCE_TIMEOUT_SECONDS
 
 SEARCH_DELAY_SECONDS = 6.0  # Longer than a failover, during which no sub-master has a lease.
 CONFIRMATION_SECONDS = 8.0  # After an outage, the present sub-master may get its lease later than the others.
+# A change of sub-master discards the worker's chunks. It keeps them until this long before its data is missing.
+MISSING_MARGIN_SECONDS = 15.0
+MAX_UNAVAILABLE_SECONDS = 60.0  # The default `unavailable_timeout`, which a job that starts meanwhile may have.
 
 
 class SubmasterSearch:
@@ -13,6 +16,7 @@ class SubmasterSearch:
 
     def __init__(self, indexes: list[int], now: float) -> None:
         self._indexes = indexes
+        self._lease_lost_at = now
         self._started_at = self._waiting_since = now + SEARCH_DELAY_SECONDS
         self._first_reply_at = math.inf
 
@@ -31,3 +35,8 @@ class SubmasterSearch:
             return False
         self._waiting_since, self._first_reply_at = now, min(self._first_reply_at, now)
         return now - self._first_reply_at >= CONFIRMATION_SECONDS
+
+    def may_discard_chunks(self, unavailable_timeouts: list[float], now: float) -> bool:
+        """`unavailable_timeouts` are those of the jobs whose chunks the worker holds."""
+        timeout = min(MAX_UNAVAILABLE_SECONDS, *unavailable_timeouts) if unavailable_timeouts else 0.0
+        return now >= self._lease_lost_at + timeout - MISSING_MARGIN_SECONDS
