@@ -58,3 +58,11 @@ def test_executor_that_cannot_create_its_directory_reports_the_cause(node, monke
     assign_code = ExecutorProcess.assign_code
     monkeypatch.setattr(ExecutorProcess, "assign_code", assign_regular_file)
     assert os.strerror(errno.ENOTDIR) in node.run_analysis(lambda events: 2, job_id="file").printed_text
+
+
+@pytest.mark.parametrize(("free_bytes", "expected_kind"), [(1 << 20, FailureKind.CRASH), (1 << 30, FailureKind.USER)])
+def test_exception_without_errno_on_a_full_disk_allows_a_retry(node, monkeypatch, free_bytes, expected_kind):
+    monkeypatch.setattr(run_files, "shutil", SimpleNamespace(disk_usage=lambda _: SimpleNamespace(free=free_bytes)))
+    [failure] = node.run_analysis(raise_library_error, job_id=f"{free_bytes} free").failures
+    assert failure.kind is expected_kind
+    assert "cannot open the file for writing" in failure.message

@@ -21,7 +21,7 @@ from livehist.file_service.derived_store import DerivedStore, Upload
 from livehist.model.chunks import Chunk
 from livehist.model.derived import DerivedPart, Target, build_file_name, check_target_name, merge_parts
 from livehist.model.files import FileRecord
-from livehist.model.queries import FailureKind, Job
+from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS
 
@@ -94,6 +94,9 @@ class RunFiles:
         try:
             if self._scratch_directory is not None and (has_raised or self._has_output_directory):
                 await asyncio.to_thread(_check_writable, self._scratch_directory)
+                if has_raised and await asyncio.to_thread(_is_full, self._scratch_directory):
+                    # As for ENOSPC, which numpy and sqlite3 do not report: another worker may have space.
+                    result.partial, result.failures = None, list(map(_allow_retry, result.failures))
             await self._wait_for_files(0)
         except UnavailableError as error:  # The node is at fault, so the chunks are issued again and lose no attempt.
             logger.warning("%s", error)
@@ -151,3 +154,13 @@ def _check_writable(directory: Path) -> None:
     except OSError as error:
         if error.errno in (errno.EROFS, errno.EIO):
             raise UnavailableError(f"cannot write to the scratch directory {directory}: {error.strerror}") from error
+
+
+def _is_full(directory: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return shutil.disk_usage(directory).free < MIN_FREE_SCRATCH_BYTES
+    return False
+
+
+def _allow_retry(failure: ChunkFailure) -> ChunkFailure:
+    return replace(failure, kind=FailureKind.CRASH) if failure.kind is FailureKind.USER else failure
