@@ -4,12 +4,18 @@ import asyncio
 import os
 import tempfile
 import threading
+from unittest.mock import Mock
 
 import pytest
 
 from livehist.events.index.file_index import IndexBuilder
 from livehist.file_service import derived_store
+from livehist.file_service.derived_service import DerivedService
 from livehist.model.derived import JobTag, build_file_name
+from livehist.model.derived_messages import CopyFile
+from livehist.tasks import get_time
+from livehist.transport.interface import Request
+from tests.unit.storage_fakes import run_with_virtual_clock
 
 
 def record_threads(monkeypatch, module, name):
@@ -52,3 +58,14 @@ def test_abandoned_upload_is_deleted_in_a_thread(tmp_path, monkeypatch):
 
     asyncio.run(abandon_upload())
     assert os.listdir(tmp_path / "node/uploads") == []
+
+
+@pytest.mark.parametrize("hang_time", [0, 8])
+@run_with_virtual_clock
+async def test_copy_is_refused_once_the_disk_is_known_to_hang(hang_time):
+    started_at = get_time()
+    service = DerivedService(Mock(), Mock(), None, is_disk_hung=lambda: get_time() >= started_at + hang_time)
+    service._copy_file = lambda *_: asyncio.sleep(1000)
+    reply = await service.handle_request(Request(CopyFile(None, "source", "user"), b"", None))
+    assert "does not respond" in (await reply.message).error
+    assert get_time() - started_at < hang_time + 1

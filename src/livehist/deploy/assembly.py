@@ -87,7 +87,8 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
 
 def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
     store = _open_derived_store(config)
-    watchdog = DiskWatchdog(Path(config.state_directory))
+    watchdog, store_watchdog = _create_watchdogs(config)
+    file_service = _create_file_service(config, store.root, resources)
     server = SubmasterServer(
         site=config.site,
         address=config.address,
@@ -95,11 +96,11 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         profile=get_profile(),
         network=network,
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
-        file_service=DerivedService(_create_file_service(config, store.root, resources), store, network),
+        file_service=DerivedService(file_service, store, network, is_disk_hung=store_watchdog.is_hung),
         identity_file=IdentityFile(Path(config.state_directory)),
         is_disk_hung=watchdog.is_hung,
     )
-    return Assembly(server, [server.run, watchdog.run])
+    return Assembly(server, [server.run, watchdog.run, store_watchdog.run])
 
 
 async def _assemble_worker(config: WorkerConfig, network: Network, resources: AsyncExitStack) -> Assembly:
@@ -151,7 +152,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         return pool
 
     file_service.start()
-    watchdog = DiskWatchdog(Path(config.state_directory))
+    watchdog, store_watchdog = _create_watchdogs(config)
     server: WorkerServer = WorkerServer(
         name=config.name,
         site=config.site,
@@ -161,7 +162,11 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         profile=get_profile(),
         network=network,
         file_service=DerivedService(
-            file_service, store, network, lambda request: write_parts(pool, root_directory, request)
+            file_service,
+            store,
+            network,
+            lambda request: write_parts(pool, root_directory, request),
+            store_watchdog.is_hung,
         ),
         create_executors=create_executors,
         column_cache_bytes=config.column_cache_bytes,
@@ -173,7 +178,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     (pool,) = pools
     resources.push_async_callback(pool.close)
     await pool.start()  # The worker attaches to its sub-master only once it can run a packet.
-    return Assembly(server, [server.run, watchdog.run])
+    return Assembly(server, [server.run, watchdog.run, store_watchdog.run])
 
 
 def _trusts_all_users(config: SiteNodeConfig) -> bool:
@@ -189,6 +194,11 @@ def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:
 
 def _open_derived_store(config: SiteNodeConfig) -> DirectoryStore:
     return DirectoryStore(config.name, _get_derived_directory(config))
+
+
+def _create_watchdogs(config: SiteNodeConfig) -> tuple[DiskWatchdog, DiskWatchdog]:
+    """Return those of the state directory and of the derived store, which may be on another disk."""
+    return DiskWatchdog(Path(config.state_directory)), DiskWatchdog(_get_derived_directory(config) / config.name)
 
 
 def _get_derived_directory(config: SiteNodeConfig) -> Path:

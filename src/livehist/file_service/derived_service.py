@@ -1,5 +1,6 @@
 """Adds the replication, listing, verification and deletion of derived files to a node's file service."""
 
+import asyncio
 import itertools
 from collections.abc import Awaitable, Callable
 from typing import Protocol
@@ -26,7 +27,10 @@ from livehist.model.derived_messages import (
     VerifyStoredFiles,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.tasks import run_with_background
 from livehist.transport.interface import Network, Reply, Request
+
+DISK_CHECK_SECONDS = 0.5
 
 
 class FileServer(Protocol):
@@ -44,12 +48,14 @@ class DerivedService:
         store: DerivedStore,
         network: Network,
         write_parts: Callable[[ExecutorRequest], Awaitable[PartsByTarget | None]] | None = None,
+        is_disk_hung: Callable[[], bool] | None = None,
     ) -> None:
         self.root_names = files.root_names
         self._files = files
         self._store = store
         self._network = network
         self._write_parts = write_parts
+        self._is_disk_hung = is_disk_hung
         self._is_draining = False
 
     async def handle_request(self, request: Request) -> Reply:
@@ -61,7 +67,8 @@ class DerivedService:
         match message:
             case CopyFile(file, address, user):
                 self._check_acceptance()
-                await self._copy_file(file, address, user)
+                copy = self._copy_file(file, address, user)
+                await (run_with_background(copy, self._watch_disk(self._is_disk_hung)) if self._is_disk_hung else copy)
                 self._check_acceptance()  # The leader's last listing may lack this copy.
             case DigestStoredFiles(is_draining):
                 self._is_draining = is_draining
@@ -85,6 +92,12 @@ class DerivedService:
     def _check_acceptance(self) -> None:
         if self._is_draining:
             raise UnavailableError(f"{self._store.root.name} is drained, and takes no files until its node restarts")
+
+    async def _watch_disk(self, is_disk_hung: Callable[[], bool]) -> None:
+        """Raise `UnavailableError` once the store's disk hangs, so that the caller tries another node."""
+        while not is_disk_hung():
+            await asyncio.sleep(DISK_CHECK_SECONDS)
+        raise UnavailableError(f"the disk of {self._store.root.name} does not respond")
 
     async def _copy_file(self, file: FileRecord, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file
