@@ -6,6 +6,6 @@
 
 **Cause.** An executor [repeated a failed import](bug-module_imported_before_behaviors_of_script.md) without undoing the first attempt.
 
-**Fix.** No import is repeated for behaviors. Those of vector are registered beforehand.
+**Fix.** That change was reverted, so the query fails with an error again.
 
-**Test.** `test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_registers` in tests/unit/test_script_state.py.
+**Test.** The expected failure `test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_registers` in tests/unit/test_script_state.py.

@@ -6,7 +6,7 @@
 
 **Cause.** An array takes its class when it is created. The script's classes are in the analysis's pickle, which refers to the modules.
 
-**Fix.** The copy is gone with [that attempt](bug-module_imported_before_behaviors_of_script.md), and vector's behaviors work. For the script's
-own, the error remains: define them in a module.
+**Fix.** The copy is gone with [that attempt](bug-module_imported_before_behaviors_of_script.md). The error remains: register
+the behavior in a module.
 
 **Test.** An expected failure in tests/unit/test_script_state.py.

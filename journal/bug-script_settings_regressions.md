@@ -12,5 +12,5 @@ bounded. The Mersenne Twister has one cycle, so every state follows from every o
 It also survives `np.random.set_state`, so toys from saved states would be identical again, and `random` has no such field. Wrapping the
 `seed` functions misses those that were imported earlier. Both would trade a harmless difference for a wrong answer.
 
-**Test.** An expected failure in tests/unit/test_script_state.py. The same model found that a script's error modes overrode a module's, which
-[is fixed](bug-script_numpy_and_warning_settings_dropped.md).
+**Test.** An expected failure in tests/unit/test_script_state.py. The same model found that
+[a script's error modes override a module's](bug-settings_of_guarded_import_leak_into_later_chunks.md).

@@ -1,13 +1,20 @@
-# Settings of an import inside `errstate` or `catch_warnings` reached later chunks
+# The numpy and warning settings of a module that a function imports (open)
 
-**Found by** an independent model that tested the latest changes to code shipping.
+**Found by** independent models that tested the repairs of script state, and the latest changes to code shipping.
 
-**Symptom.** Only each executor's first chunk raised the error that the script had asked for.
+| Symptom | Cause |
+| --- | --- |
+| The script's `np.seterr` or error filter overrides the module's. Release 188a457 ignored the script's. | [The client's settings](bug-script_numpy_and_warning_settings_dropped.md) are applied for each call, and the import runs once. |
+| If the script has no such setting, the module's reaches later chunks although the import is inside `np.errstate()` or `catch_warnings()`. | What an import sets becomes the initial state of later chunks. |
 
-**Cause.** [An import's settings](bug-script_numpy_and_warning_settings_dropped.md) were kept as soon as it ended, although the enclosing block
-then restored the earlier ones.
+Import such a module at the top level.
 
-**Fix.** They are kept only if they still hold at the end of the call. The executor's own record of the process's settings had the same mistake
-if the script set nothing. Modules that each chunk imports again start from the client's settings.
+**Attempts.** An executor runs the import in its first chunk only, so it must guess what that would leave in each later one. Each guess made
+some result depend on which chunk ran first, and all were reverted.
 
-**Test.** `test_settings_of_an_import_end_with_a_block_around_it` and the next two tests in tests/unit/test_script_state.py.
+| Attempt | Outcome |
+| --- | --- |
+| Keep what the import has changed (9ef1f14) | The settings of an import inside `errstate` or `catch_warnings` applied to later chunks: one of eight raised instead of all. |
+| Keep it if it still holds at the end of the call (5da627e, 6dcdd04) | A call that uses the module's setting and then resets it had another one in later chunks. The mode "call" was kept without its callback, which failed the query. |
+
+**Tests.** Two expected failures in tests/unit/test_script_state.py, beside passing tests of the guarded and the repeated import.

@@ -309,6 +309,7 @@ def test_generic_function_of_a_cell_keeps_its_implementations(project):
     assert project.compute_outputs(analysis) == 9
 
 
+@pytest.mark.xfail(strict=True, reason="behaviors are part of the pickle, which is loaded after the modules")
 @pytest.mark.parametrize("statement", ["X = BEAM.x", "pass"])
 def test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_registers(project, statement):
     project.write_file("weights.py", "class Weight: pass")
@@ -322,11 +323,6 @@ def test_import_of_a_module_has_the_behaviors_of_vector_that_the_script_register
         result = run_query(lambda _: [float(beam.BEAM.x[0]), len(weights.Weight.__subclasses__())], chunk_size=15)
     """
     assert run_script(project, source) == [2.0, 1] * 2
-
-
-def test_behaviors_of_vector_are_absent_unless_the_script_registers_them(project):
-    source = "import awkward, vector.backends.awkward\nresult = run_query(lambda _: ['Vector2D' in awkward.behavior])"
-    assert run_script(project, source) == [False]
 
 
 @pytest.mark.xfail(strict=True, reason="the script's classes are part of the pickle, which is loaded after the modules")
@@ -368,6 +364,7 @@ def test_many_draws_between_two_queries_keep_their_streams(project):
     assert len(set(run_script(project, source))) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="the client's settings are applied again for each call")
 def test_settings_of_a_module_that_a_function_imports_override_those_of_the_script(project, capfd):
     project.write_file(
         "quiet.py",
@@ -423,6 +420,7 @@ def test_settings_of_an_import_end_with_a_block_around_it(project):
     assert run_script(project, source) == ["raise"] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="what an import sets becomes the initial state of later chunks")
 def test_settings_of_an_import_end_with_a_block_around_it_if_the_script_has_none(project):
     project.write_file("strict.py", "import decimal, numpy\nnumpy.seterr(all='raise')\ndecimal.getcontext().prec = 5")
     source = """
@@ -447,3 +445,24 @@ def test_settings_of_a_module_that_each_chunk_imports_do_not_accumulate(project)
         result = run_query(process, chunk_size=10)
     """
     assert run_script(project, source) == [6] * 3
+
+
+def test_error_callback_of_a_module_that_a_function_imports_does_not_fail_later_chunks(project):
+    project.write_file("handler.py", "import numpy\nnumpy.seterrcall(lambda *_: None)\nnumpy.seterr(divide='call')")
+    source = """
+        import numpy
+        numpy.seterr(over="raise")
+        def process(events):
+            import handler
+            return [str(numpy.log(numpy.zeros(1))[0])]
+        result = run_query(process, chunk_size=10)
+    """
+    assert run_script(project, source) == ["-inf"] * 3
+
+
+def test_module_may_register_a_behavior_that_the_script_later_replaces(project):
+    source = "import awkward\nclass Fallback(awkward.Array): pt = property(lambda self: self.px)\n"
+    source += "awkward.behavior.setdefault(('*', 'Momentum2D'), Fallback)\n"
+    project.write_file("beam.py", source + "BEAM = awkward.zip(dict(px=[3.0], py=[4.0]), with_name='Momentum2D')")
+    source = "import beam, vector\nvector.register_awkward()\nresult = run_query(lambda _: float(beam.BEAM.pt[0]))"
+    assert run_script(project, source) == 3.0

@@ -63,7 +63,7 @@ def test_literals_keep_their_order_if_each_chunk_imports_the_modules(project):
 
 def test_analysis_of_format_version_5_runs_without_layouts(project, monkeypatch):
     def encode_version_5(value):
-        fields, new_names = msgspec.structs.asdict(value), ("pickled_layouts", "module_layouts", "has_vector_behaviors")
+        fields, new_names = msgspec.structs.asdict(value), ("pickled_layouts", "module_layouts")
         return encode({name: item for name, item in fields.items() if name not in new_names})
 
     monkeypatch.setattr("livehist.shipping.bundle.ANALYSIS_FORMAT_VERSION", 5)

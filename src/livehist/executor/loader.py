@@ -6,8 +6,9 @@ import importlib.util
 import linecache
 import pickle
 import sys
+import warnings
 from collections.abc import Callable, Container, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from importlib.machinery import ExtensionFileLoader
 from pathlib import Path
 from types import ModuleType
@@ -34,12 +35,12 @@ from livehist.executor.withheld_inputs import WithheldInputGuard
 from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
-from livehist.shipping.behaviors import list_behavior_data, register_vector_behaviors
+from livehist.shipping.behaviors import list_behavior_data
 from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
-from livehist.shipping.process_settings import CallSettings
+from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 
@@ -87,10 +88,8 @@ class AnalysisLoader:
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
         self._pickled_layouts = environment.pickled_layouts
-        self._has_vector_behaviors = environment.has_vector_behaviors
         SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
-        self._call_settings, self._process_records = CallSettings(environment.call_settings), list[Record]()
-        self._settings_before_imports: dict[Record, Any] = {}  # Of the process records that this call's imports saved.
+        self._call_settings, self._process_records = environment.call_settings, list[Record]()
         set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
         self._changed_records: list[Record] | None = None
@@ -107,7 +106,7 @@ class AnalysisLoader:
 
         def call_analysis(events: Any) -> Any:
             unchanged_records = [record for record in self._process_records if not record.has_changed()]
-            with self._call_settings.apply_settings(), ExitStack() as restorations:
+            with apply_call_settings(self._call_settings), ExitStack() as restorations:
                 for record in filter(lambda record: record.has_changed(), unchanged_records):  # No change of a chunk.
                     restorations.callback(setattr, record, "saved", record.saved)
                     record.saved = record.read_contents()
@@ -118,10 +117,6 @@ class AnalysisLoader:
     def list_changed_records(self) -> list[Record]:
         """Return what the last call of `analysis`, which must have ended, has changed."""
         if self._changed_records is None:
-            while self._settings_before_imports:
-                record, contents = self._settings_before_imports.popitem()
-                if record.read_contents() == contents:  # A block around the import, such as `errstate`, has undone it.
-                    record.saved = contents
             self._changed_records = self.snapshot.list_changed_records()
         return self._changed_records
 
@@ -198,15 +193,12 @@ class AnalysisLoader:
 
     def _load_analysis(self) -> None:
         self._function_caches.start_load()
-        self._call_settings.forget_imports()
         previous_snapshot = self.snapshot
         self._analysis, self.snapshot = None, Snapshot(self._library_objects)
         self._working_directory.enter_directory()
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
             del sys.modules[name]
-        if self._has_vector_behaviors:
-            register_vector_behaviors()
         with self.input_guard.tolerate_imports():
             self._import_check.import_modules()
         reorder_module_sets(self._module_set_orders)
@@ -280,12 +272,11 @@ class AnalysisLoader:
         snapshot = self.snapshot
         earlier_changes, random_state = snapshot.read_changes(), pickle.dumps(get_global_state())
         generator_count = len(snapshot.list_generators())
-        with self._call_settings.adopt_import_settings(name in self._import_hook.shipped_names):
+        # The client may have imported the module before it turned warnings into errors.
+        with warnings.catch_warnings(action="ignore") if raises_warnings(self._call_settings) else nullcontext():
             yield
         for record, contents in snapshot.read_changes().items():
             if record not in earlier_changes:
-                if record in self._process_records:
-                    self._settings_before_imports.setdefault(record, record.saved)
                 record.saved = contents
             elif isinstance(record, MappingRecord):
                 keys = list_changed_keys(earlier_changes[record], contents)

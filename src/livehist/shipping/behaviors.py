@@ -60,16 +60,3 @@ def attach_behaviors(analysis: Any) -> Any:
     """Return an object whose unpickling repeats this process's global registrations and gives `analysis`."""
     entries = {key: value for key, value in _get_global_behavior().items() if not _is_livehist_class(value)}
     return _AnalysisWithBehaviors(analysis, entries) if entries else analysis
-
-
-def has_vector_behaviors() -> bool:
-    """Return whether the global behavior has all of vector's entries, as after `vector.register_awkward()`."""
-    entries, behavior = getattr(sys.modules.get("vector.backends.awkward"), "behavior", {}), _get_global_behavior()
-    return bool(entries) and all(behavior.get(key) is value for key, value in entries.items())
-
-
-def register_vector_behaviors() -> None:
-    """These can precede the imports: they refer to none of the user's code, and every template has imported vector."""
-    from vector.backends.awkward import behavior
-
-    _get_global_behavior().update(behavior)

@@ -16,7 +16,7 @@ from livehist.model.codec import encode
 from livehist.model.queries import Code
 from livehist.shipping.aliases import build_view_reductions, list_reachable_objects
 from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
-from livehist.shipping.behaviors import attach_behaviors, has_vector_behaviors
+from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
 from livehist.shipping.computed_lookups import check_script_lookups, list_affixed_names, list_subclasses
@@ -152,7 +152,6 @@ def build_bundle(
         read_file_times(paths, [*encoded_strings, *sources.values()]),
         read_pickled_layouts(final_pickler.functions, (value for value, _ in final_pickler.sets)),
         changes.layouts,
-        has_vector_behaviors(),
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts

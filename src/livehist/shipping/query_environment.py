@@ -55,7 +55,6 @@ class QueryEnvironment(Struct, frozen=True):
     file_times: dict[bytes, tuple[int, int]] = {}
     pickled_layouts: dict[int, SetLayout] = {}
     module_layouts: dict[str, list[SetLayout]] = {}
-    has_vector_behaviors: bool = False
 
 
 def encode_variables(variables: Variables) -> dict[bytes, bytes]:
