@@ -7,7 +7,7 @@
 **Cause.** [The rule that withholds unused credentials](bug-unused_token_sent_if_dict_key_has_its_name.md) accepted only a string on the line of
 the lookup.
 
-**Fix.** Only "key" is commonly part of an option that is no credential. Such an option's variable is shipped again if any string has its name.
+**Fix.** "key" is commonly part of an option that is no credential. Such an option's variable is shipped again if any string has its name.
 Tokens, passwords and secrets keep the strict rule.
 
 **Cost.** An unused variable from `--api-key` is sent if the analysis uses reflection and its code has that name in a string.

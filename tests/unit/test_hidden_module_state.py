@@ -160,8 +160,9 @@ def test_withheld_value_of_a_secret_option_fails_as_a_dict_key(project, monkeypa
 @pytest.mark.parametrize(
     "lookup", ["getattr(\nconfig, 'ERA')", "config.get_setting('ERA')", "vars(config)[config.NAME]"]
 )
-def test_value_of_a_key_option_is_shipped_if_any_string_has_its_name(project, monkeypatch, lookup):
-    monkeypatch.setattr(sys, "argv", ["script.py", "--era-key", "UL2018"])
+@pytest.mark.parametrize("option", ["--era-key", "--author", "--tokenizer"])
+def test_value_of_a_key_option_is_shipped_if_any_string_has_its_name(project, monkeypatch, lookup, option):
+    monkeypatch.setattr(sys, "argv", ["script.py", option, "UL2018"])
     source = "import sys\nERA, NAME = sys.argv[-1], 'ERA'\ndef get_setting(name): return globals()[name]"
     project.write_file("config.py", source)
     analysis = project.load_cell(f"import config\ndef process(events): return [{lookup}]")

@@ -58,7 +58,8 @@ from livehist.shipping.value_digests import compute_digest, is_unusable_connecti
 
 _MIN_SECRET_LENGTH = 6
 _SECRET_OPTION = r"(?i)\0--?[\w-]*(?:%s)[\w-]*[=\0]([^\0-][^\0]*)"
-_SECRET_WORDS = "auth|passw|secret|token"
+_POSSIBLE_SECRET_WORDS = "auth|key|passw|secret|token"
+_CERTAIN_SECRET_WORDS = "passw|(?:auth|secret|token)s?(?![a-z])"
 # Code that uses one of these can reach the members of a package that no import statement names.
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
@@ -218,9 +219,10 @@ def _is_command_line(value: Any) -> bool:
     return is_text_list and bool(sys.argv[1:]) and list(value) in (sys.argv, sys.argv[1:])
 
 
-def _list_secret_arguments(includes_keys: bool) -> list[bytes]:
-    """Return the values of the options that are named like credentials. A key may be none, as in `--era-key`."""
-    texts = re.findall(_SECRET_OPTION % (_SECRET_WORDS + "|key" * includes_keys), "\0".join(sys.argv))
+def _list_secret_arguments(includes_ambiguous: bool) -> list[bytes]:
+    """Return the values of the options that are named like credentials. `--era-key` and `--author` are ambiguous."""
+    words = _POSSIBLE_SECRET_WORDS if includes_ambiguous else _CERTAIN_SECRET_WORDS
+    texts = re.findall(_SECRET_OPTION % words, "\0".join(sys.argv))
     return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
 
 
@@ -317,7 +319,7 @@ def find_module_changes(
         is_named, is_quoted = variable.global_name in used_names, variable.global_name in quoted_names
         arguments = []
         if not (is_named or is_quoted):
-            arguments = _list_secret_arguments(includes_keys=not _is_mentioned(variable.global_name, pickler, files))
+            arguments = _list_secret_arguments(not _is_mentioned(variable.global_name, pickler, files))
         changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets + arguments)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
