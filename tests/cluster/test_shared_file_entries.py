@@ -84,6 +84,20 @@ def test_dataset_without_a_selection_does_not_get_that_of_another(run_query, is_
     assert run_query(list_values, {"renamed": SHARED["low"]}, entries=selected).outputs == [0, 1]
 
 
+def test_dataset_without_chunks_is_no_renamed_dataset(run_query, root_directory):
+    write_events(root_directory / "unselected.root", [2])
+    datasets = build_fileset(low="a.root", high="b.root", other="unselected.root")
+    refined = run_query(select_events, datasets, entries=run_query(select_events, datasets).outputs["list"]).outputs[
+        "list"
+    ]
+    assert run_query(list_values, build_fileset(low="a.root", other="unselected.root"), entries=refined).outputs == [
+        0,
+        1,
+    ]
+    with pytest.raises(InvalidRequestError, match="but the query has that file in 'other'"):
+        run_query(list_values, build_fileset(low="a.root", other="b.root"), entries=refined)
+
+
 def test_events_are_read_without_the_dataset_that_shared_their_file(client):
     client.register_dataset("registered", "a.root")
     view = client.submit(len, {"registered": {}, "unregistered": ["a.root"]}).result()

@@ -21,7 +21,8 @@ class StoredRows(dict[str, int]):
 class SelectedEntries:
     """The union of `selections`. Its length is the number of events, and iteration yields them as `EventRange`s."""
 
-    shared_files: SharedFiles = frozenset()  # Of the query that has selected the entries.
+    # Of the query that has selected the entries, with an empty file name for each of its data sets without chunks.
+    shared_files: SharedFiles = frozenset()
 
     def __init__(self, selections: Iterable[tuple[str, str, bytes, bytes]]) -> None:
         entries_by_file = defaultdict[tuple[str, str, bytes], BitMap](BitMap)

@@ -96,8 +96,10 @@ class Partial:
 
 def _build_user_outputs(outputs: Outputs, plan: ChunkPlan) -> Any:
     result = outputs.to_user()
-    if plan.shared_files:
-        assign_shared_files(result, plan.shared_files)
+    # No list names a data set without chunks, so `entries=` would take it for another one under a new name.
+    placeholders = {(name, "") for name, chunks in plan.chunks_by_dataset.items() if not chunks}
+    if files := plan.shared_files | placeholders:
+        assign_shared_files(result, files)
     return result
 
 
