@@ -32,6 +32,7 @@ def test_skim_on_omitted_workers_stays_readable(tmp_path):
         client.drain_node("worker-site-0")
         client.drain_node("submaster-site")
         client.submit(lambda events: livehist.Snapshot({"id": events.id}, "skim"), "0.root").result(120)
-    with livehist.LocalCluster({"site": tmp_path}, 1, state_directory=tmp_path / "state") as cluster:
-        assert "worker-site-1" in [node.name for node in cluster.nodes]
+    with livehist.LocalCluster({"site": tmp_path}, 1, 2, state_directory=tmp_path / "state") as cluster:
+        (site,) = cluster.connect().get_cluster_status().sites
+        assert site.slots_by_worker["worker-site-1"] == 1
         assert cluster.connect().submit(lambda events: int(sum(events.id)), "skim").result(120).outputs == 45

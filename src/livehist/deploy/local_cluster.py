@@ -212,7 +212,7 @@ class LocalCluster:
             item["derived_directory"] for item in self._node_settings.values() if item.get("derived_directory")
         ]
         configs += (
-            self._planner.build_worker(site, self._slots_per_worker, None, self.execution_log_directory)
+            self._planner.build_worker(site, 1, None, self.execution_log_directory)
             for site in list_needed_workers(configs, self.state_directory, directories)
         )
         self._planner.add_routes(configs)
