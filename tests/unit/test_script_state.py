@@ -178,6 +178,20 @@ def test_entropy_of_the_script_does_not_select_the_streams(project, statements):
     assert run_script(project, "\n".join(["import numpy, random", *statements, source])) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="after a draw, a state does not show whether a seed or entropy has set it")
+def test_alias_of_seed_counts_after_a_draw_beside_a_call_without_an_argument(project):
+    source = """
+        import random
+        from random import seed as set_seed
+        result = []
+        for seed in (1, 2):
+            set_seed(seed), random.random()
+            result.append(run_query(lambda _: random.random()))
+        random.seed()
+    """
+    assert len(set(run_script(project, source))) == 2
+
+
 def test_short_string_beside_globals_selects_no_global(project):
     analysis = project.load_cell(
         "api_token, cut_n = 'example-value', 1\nprocess = lambda _: globals()['cut_' + str('n')]"
