@@ -5,19 +5,23 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Part | Lead |
 | --- | --- |
-| Queries | Regression: 20 client processes that start at once took 61 to 148 s on one overloaded worker, against 3 to 10 s, since each needs [its own template](client-hash-secret.md). Not measured at scale. |
-| | A friend of 20,000 files had no view for 9 s before any fault. |
-| | A client that a follower serves had views 15 s apart when its route was dropped silently, or that follower paused. |
-| | `fetch_code` has no timeout on a hung state disk. Not tried on real processes: clocks that run at different rates. |
-| Drains | One fails at once on a full disk while the only node with room restarts. Polls over 2 s apart reset its deadline of 60 s. |
+| Queries | Regression: 20 client processes that start at once wait up to 67 s on one loaded worker, against 12 s, since each needs [its own template](client-hash-secret.md). After a power loss, first chunks took 35 to 59 s. |
+| | A friend of 20,000 files had no view for 9 s on 60 workers. It did not repeat on six. |
+| | 16 chunks that each return the same 200,000 keys with lists did not end within 400 s on five shared cores. Two such merge rounds may block others for minutes. |
+| | With connections between workers blocked, a friend's reader still ran after 75 s, despite `unavailable_timeout=20`. Pausing a worker's children blocked a run for two minutes. |
+| | A temporary file of over 32 MiB that fills a disk and is deleted at once fails the query if its library omits the error number. |
+| | A long `view_interval` delays quota checks. Not tried on real processes: clocks that run at different rates. |
+| Derived data | After the restore of a sole master of an external etcd, a rerun whose old source manifest was lost stayed `running`, and a recomputed friend was unreadable. |
+| | A skim that is named as `{"a": ["skim"]}` lacks its metadata. Skims with incompatible types take 63 s to fail. |
+| | Skims of different queries can each restart a reader during a drain. A stopped skim's moved replicas are unknown just after a failover. |
+| | A forked child that opens its own output file escapes the check for open files. |
 | Masters | Not tried: etcd 3.6 and 3.7, of which no build was available, and NOSPACE at 8 GiB (1 GiB recovers in 1.7 s). |
-| | Growing a sole master of an external etcd to three during the upgrade may deadlock. |
+| | A mount over `blobs/` alone, or files that are moved into a running master's directory, may go unnoticed. |
+| | Removing a worker while its neighbor's `local_roots` change may rename the neighbor. |
 | Isolation | Executors are traceable. Before Linux 6.12, one could signal another, and a piped crash handler might store a readable dump. |
-| Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. |
-| Analyses | A `None` in a `ContextVar` or `threading.local` loses to a default at the call site. |
-| | A pool of random numbers that is drawn beforehand, with a position counter, repeats in every chunk. |
-| | A cached `get_options()` ships its whole namespace, with any password. |
-| | A `ProcessPoolExecutor` that `functools.cache` keeps leaks its processes with each chunk. |
+| Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. `run_local(root=)` refuses links into the root that a cluster accepts. |
+| Analyses | Wrong without an error: a script's `rcParams` do not arrive; a warning filter with `append=True` in a module that a function imports; toys are identical beside a method `seed()`. |
+| | The placeholder for a withheld `--token` that only a helper reads does not fail on `isinstance`, `is` or `repr`. |
+| | `globals()["h_%s" % name]` is refused, as is an assignment to a module's variable after an `%autoreload` edit. |
 | | `joblib.Parallel` with a module's functions, and `Pool.map` with a script's, fail. |
-| | Regression: if the code names file times, the entries of `os.scandir` are no `os.DirEntry`. |
 | | Regression: 60,000 small sets take 2 to 4 s to submit, against 0.1 to 0.4 s. Not tried: Yama. |
