@@ -20,6 +20,7 @@ after the move, with Python 3.11, 3.12 and 3.13.
 `None` before Python 3.12. No valid table then has the client's slots, and the same holds for every set that a function builds from them.
 A refusal could spare membership tests, but not `for name in {None, "up"}` with outputs that are labelled by name, which is correct and ran at
 188a457. Nothing in an output shows that it depends on the order. A module that the client has not imported has no order to send; all
-executors compile it from its source.
+executors compile it from its source, while the client may later load its bytecode. Importing it for the submission would run its top level in
+the user's process.
 
-**Tests.** tests/unit/test_set_literals.py, and an expected failure for addresses in tests/unit/test_open_analysis_bugs.py.
+**Tests.** tests/unit/test_set_literals.py, with an expected failure for that module, and one for addresses in tests/unit/test_open_analysis_bugs.py.

@@ -192,6 +192,21 @@ def test_alias_of_seed_counts_after_a_draw_beside_a_call_without_an_argument(pro
     assert len(set(run_script(project, source))) == 2
 
 
+@pytest.mark.xfail(strict=True, reason="a method of a script's class is followed only from a global variable")
+def test_seed_in_a_method_of_the_script_selects_the_streams(project):
+    source = """
+        import numpy
+        class Toy:
+            def __init__(self, index): self.index = index
+            def set_seed(self): numpy.random.seed(self.index)
+        result = []
+        for index in (1, 2):
+            Toy(index).set_seed()
+            result.append(run_query(lambda _: numpy.random.random()))
+    """
+    assert len(set(run_script(project, source))) == 2
+
+
 def test_short_string_beside_globals_selects_no_global(project):
     analysis = project.load_cell(
         "api_token, cut_n = 'example-value', 1\nprocess = lambda _: globals()['cut_' + str('n')]"

@@ -61,6 +61,19 @@ def test_literals_keep_their_order_if_each_chunk_imports_the_modules(project):
     assert project.compute_outputs(analysis) == [importlib.import_module("cuts").list_orders()] * 3
 
 
+@pytest.mark.parametrize(
+    "is_imported",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the client has no order to send yet"))],
+)
+def test_literals_of_a_module_that_only_a_function_imports_have_the_order_of_the_client(project, is_imported):
+    project.write_file("cuts.py", create_source(f"lazy_{is_imported}"))
+    py_compile.compile("cuts.py")
+    analysis = project.load_cell("def process(events):\n import cuts\n return [cuts.list_orders()]")
+    if is_imported:
+        analysis(None)
+    assert project.compute_outputs(analysis) == analysis(None) * 3
+
+
 def test_analysis_of_format_version_5_runs_without_layouts(project, monkeypatch):
     def encode_version_5(value):
         fields, new_names = msgspec.structs.asdict(value), ("pickled_layouts", "module_layouts")
