@@ -4,6 +4,6 @@
 
 **Symptom and cause.** [Those of `--era-key`](bug-key_option_read_through_helper_is_replaced.md): `--author` and `--tokenizer` start like credentials.
 
-**Fix.** The strict rule needs "auth", "secret" or "token" at the end of a word, or "passw". Other options are treated like those named "key".
+**Fix.** These words are exempt from the strict rule, and treated like "key".
 
 **Test.** `test_value_of_a_key_option_is_shipped_if_any_string_has_its_name` in tests/unit/test_hidden_module_state.py.

@@ -185,10 +185,11 @@ def test_value_of_a_secret_option_is_shipped_if_a_function_of_a_module_looks_it_
         ("", "labels = {'token': 1}\n    getattr(events, 'metadata')"),
     ],
 )
+@pytest.mark.parametrize("option", ["--token", "--authorization", "--secretkey", "--tokenValue"])
 def test_secret_option_is_not_sent_for_another_string_with_its_name(
-    project, monkeypatch, module_statement, function_statement
+    project, monkeypatch, module_statement, function_statement, option
 ):
-    monkeypatch.setattr(sys, "argv", ["script.py", "--token", "example-value"])
+    monkeypatch.setattr(sys, "argv", ["script.py", option, "example-value"])
     project.write_file("config.py", f"import sys\ntoken = sys.argv[-1]\nSCALE = 2\n{module_statement}")
     source = f"import config\ndef process(events):\n    {function_statement}\n    return [config.SCALE]"
     analysis = project.load_cell(source)

@@ -59,7 +59,7 @@ from livehist.shipping.value_digests import compute_digest, is_unusable_connecti
 _MIN_SECRET_LENGTH = 6
 _SECRET_OPTION = r"(?i)\0--?[\w-]*(?:%s)[\w-]*[=\0]([^\0-][^\0]*)"
 _POSSIBLE_SECRET_WORDS = "auth|key|passw|secret|token"
-_CERTAIN_SECRET_WORDS = "passw|(?:auth|secret|token)s?(?![a-z])"
+_CERTAIN_SECRET_WORDS = "auth(?!or)|authori[sz]|passw|secret|token(?!i[sz])"
 # Code that uses one of these can reach the members of a package that no import statement names.
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
