@@ -14,13 +14,14 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | Derived data | After the restore of a sole master of an external etcd, a rerun whose old source manifest was lost stayed `running`, and a recomputed friend was unreadable. |
 | | A skim that is named as `{"a": ["skim"]}` lacks its metadata. Skims with incompatible types take 63 s to fail. |
 | | Skims of different queries can each restart a reader during a drain. A stopped skim's moved replicas are unknown just after a failover. |
+| | After a copy has timed out, its remote node is avoided for 30 to 300 s, and saved rows can stay at one site until the next audit. |
 | | A forked child that opens its own output file escapes the check for open files. |
 | Masters | Not tried: etcd 3.6 and 3.7, of which no build was available, and NOSPACE at 8 GiB (1 GiB recovers in 1.7 s). |
 | | A mount over `blobs/` alone, or files that are moved into a running master's directory, may go unnoticed. |
 | | Removing a worker while its neighbor's `local_roots` change may rename the neighbor. |
 | Isolation | Executors are traceable. Before Linux 6.12, one could signal another, and a piped crash handler might store a readable dump. |
 | Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. `run_local(root=)` refuses links into the root that a cluster accepts. |
-| Analyses | Wrong without an error: a script's `rcParams` do not arrive; a warning filter with `append=True` in a module that a function imports; toys are identical beside a method `seed()`. |
+| Analyses | Wrong without an error: a script's `rcParams` do not arrive; a warning filter with `append=True` in a module that a function imports. |
 | | The placeholder for a withheld `--token` that only a helper reads does not fail on `isinstance`, `is` or `repr`. |
 | | `globals()["h_%s" % name]` is refused, as is an assignment to a module's variable after an `%autoreload` edit. |
 | | `joblib.Parallel` with a module's functions, and `Pool.map` with a script's, fail. |

@@ -79,9 +79,23 @@ def test_dataset_without_a_selection_does_not_get_that_of_another(run_query, is_
         selected = run_query(select_events, SHARED, entries=selected).outputs["list"]
     for entries in (selected, list(selected)):
         assert run_query(list_values, SHARED, entries=entries).outputs == [0, 1]
-        with pytest.raises(InvalidRequestError, match="which the query does not have"):
-            run_query(list_values, {"high": SHARED["high"]}, entries=entries)
+        if is_refined:  # The list records that `high` had no chunks.
+            assert run_query(list_values, {"high": SHARED["high"]}, entries=entries).event_count == 0
+        else:
+            with pytest.raises(InvalidRequestError, match="which the query does not have"):
+                run_query(list_values, {"high": SHARED["high"]}, entries=entries)
     assert run_query(list_values, {"renamed": SHARED["low"]}, entries=selected).outputs == [0, 1]
+
+
+def test_list_applies_to_its_dataset_without_chunks_alone(run_query, root_directory):
+    write_events(root_directory / "unselected.root", [2])
+    datasets = build_fileset(low="a.root", other="unselected.root")
+    first_list = run_query(select_events, datasets).outputs["list"]
+    refined = run_query(select_events, datasets, entries=first_list).outputs["list"]
+    view = run_query(list_values, build_fileset(other="unselected.root"), entries=refined)
+    assert (view.status, view.event_count) == ("complete", 0)
+    with pytest.raises(InvalidRequestError, match="which the query does not have"):
+        run_query(list_values, build_fileset(unrelated="unselected.root"), entries=refined)
 
 
 def test_dataset_without_chunks_is_no_renamed_dataset(run_query, root_directory):

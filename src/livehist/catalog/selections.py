@@ -141,10 +141,12 @@ def select_entries(files_by_dataset: FilesByDataset, selections: Sequence[FileSe
         matched_keys.update((item.dataset, item.file) for items in matches for item in items)
         has_unmatched_file |= not is_named and bool(unmatched_files)
     matched_datasets = {dataset for dataset, _ in matched_keys}
+    # The empty file name marks a data set that had no chunks, so none of its files can match.
+    is_related = bool(matched_keys) or all((dataset, "") in unselected_keys for dataset in files_by_dataset)
     for (dataset, name), items in by_name.items():
         # The query may omit a whole data set, unless one of its files may be a changed or renamed file of that one.
         is_omitted = (dataset, name) not in matched_keys and (dataset in matched_datasets or has_unmatched_file)
-        if dataset in files_by_dataset or not matched_keys or (is_omitted and _join_entries(name, items)):
+        if dataset in files_by_dataset or not is_related or (is_omitted and _join_entries(name, items)):
             raise InvalidRequestError(
                 f"entries names {name} of data set {dataset!r}, which the query does not have, or which has changed"
             )
