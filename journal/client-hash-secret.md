@@ -48,6 +48,10 @@ as the wait counted toward their `chunk_timeout` of 5 s. It now has the limit of
 In one later pair of runs, 20 clients submitted at the same moment to one worker, on seven cores of a machine at a load of 50. No query failed.
 First queries took 13 to 67 s (median 45 s), against 5 to 12 s (median 7.5 s) with `PYTHONHASHSEED=0`. Second queries took a median of 0.4 s.
 
+The load script for 60 workers on ten cores has nine users who submit queries. Within five minutes, its workers had 659 templates and executors,
+whose resident sizes totalled 93 GB, and the load average was 650. The machine, which also ran another cluster, was about to run out of memory, so the run was ended.
+With `PYTHONHASHSEED=0` it [completed](history-checks.md#load-scripts-on-the-final-source).
+
 **What remains.** A set that a function builds [from members that hash by address](bug-set_literal_in_function_has_other_order.md) has another order.
 On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
 as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or

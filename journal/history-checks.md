@@ -476,11 +476,24 @@ Further runs had 22 cores to themselves. No view was wrong in any, and no saved 
 | 29f44be | **Failed:** two brief outages of sub-masters ended a drain with an error (fixed in 1f818f7). Until then, 15,276 views lagged by at most 9.5 s. |
 | afcaada | **Failed:** a drain raised `KeyError` when its worker left the site (fixed in 5594273). Until then, the lag was at most 9.1 s. |
 | 8af3971 | **Passed**, with 246 faults, 36 drains, 967 queries and 16,019 views. The lag was at most 9.8 s by the strict rule, against a limit of 10 s. |
+| 4613e6c | Ran to its end, with 36 drains, 905 queries and 16,059 views. **Failed** `lag` once, at 10.9 s. One master was killed while another was a learner, as the logs show: [the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). It was not repeated. For five earlier minutes, another cluster had taken nearly all free memory. |
 
 The second and third ended before their reboots and audits.
+
+## Load scripts on the final source
+
+Models that wrote none of livehist wrote these scripts and their checkers. None found a wrong view, a lost file or a recomputed saved chunk.
+The machine was overloaded throughout.
+
+| Script | Outcome |
+| --- | --- |
+| 60 workers on ten cores, at 4613e6c | [Ended for lack of memory](client-hash-secret.md) with the default hash seeds. With `PYTHONHASHSEED=0`: 17 faults, 153 complete queries, a lag of at most 6.0 s. **Failed** the interval of 5 s between views: 15 gaps of up to 11.0 s with faults, and 7 of up to 9.7 s without. |
+| Stop, cancel and resume on five cores, at 4041c17 | 23 faults, 77 submissions, a lag of at most 0.9 s. **Failed** the same interval: 7 gaps of up to 23 s, each during the loss of a site or a leader. |
+| Power losses, disk faults and cuts, checked against the core's promises, at 4041c17 | Passed, with 18 faults, 97 submissions and a lag of at most 2.4 s. Views were up to 105 s apart while faults overlapped, which this checker excuses, as it does ranges that are missing during a fault. At 8af3971, ten runs with 176 faults and 1,687 queries had passed. |
 
 ## Sweeps of the simulator
 
 At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](bug-stale_refusal_ends_query_for_disk_space.md), and in
 seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bug-unstartable_query_fails_late.md) with seed 2398.
 On the source of bba71e8, 99,999 of 100,000 passed, in two runs. Seed 78871 found [a chunk that waited for an avoided site](bug-failed_chunk_waits_for_avoided_site.md).
+On the final source of the master, scheduler and sub-master, the first 35,000 seeds passed. The first 5,000 of those preceded a change of the workers, 4c9d662.
