@@ -20,8 +20,8 @@ from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import ControlQuery, CreateToken, GetView, Submit
 from livehist.model.codec import encode
-from livehist.model.control_messages import WaitReason
 from livehist.model.files import FileRecord
+from livehist.model.job_events import WaitReason
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs

@@ -10,7 +10,7 @@ from livehist.model.catalog_messages import ScanDepth
 from tests.cluster.test_catalog import copy_file, write_events
 from tests.event_files import read_column
 from tests.storage_servers import start_https_server
-from tests.unit.test_deferred_hashing import edit_in_place, write_large_file
+from tests.unit.catalog.test_deferred_hashing import edit_in_place, write_large_file
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a file without a hash has no checksums")

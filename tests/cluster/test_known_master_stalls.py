@@ -7,17 +7,17 @@ import pytest
 
 from livehist.errors import UnavailableError
 from livehist.storage.etcd import admin as etcd_admin
-from livehist.storage.etcd.admission import Admission, decide_admission
+from livehist.storage.etcd.admission import MemberAdmission, decide_admission
 from tests.cluster.etcd_cluster import EtcdCluster
 from tests.cluster.test_etcd import run_in_event_loop
-from tests.unit.test_etcd_admission import COPY, LATER_COPY
+from tests.unit.storage.test_etcd_admission import COPY, LATER_COPY
 
 MAX_LAG_SECONDS = 10
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-rebooted_majority_waits_for_third_master.md")
 def test_two_rebooted_masters_start_without_the_third():
-    assert decide_admission(LATER_COPY, [COPY], peer_count=2) is Admission.START
+    assert decide_admission(LATER_COPY, [COPY], peer_count=2) is MemberAdmission.START
 
 
 @pytest.mark.xfail(

@@ -11,7 +11,13 @@ import livehist
 from livehist.deploy.files import get_index_directory
 from livehist.errors import IncompleteResultError, InvalidRequestError, NotFoundError, RegistrationError
 from tests.storage_servers import start_https_server
-from tests.unit.test_deferred_hashing import VALUES, edit_in_place, has_stored_index, write_large_file, write_wide_file
+from tests.unit.catalog.test_deferred_hashing import (
+    VALUES,
+    edit_in_place,
+    has_stored_index,
+    write_large_file,
+    write_wide_file,
+)
 
 
 @pytest.fixture(scope="module")

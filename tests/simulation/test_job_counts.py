@@ -1,7 +1,7 @@
 """A leader may end at any time, and the query's record may be gone before its job's files are found."""
 
-from livehist.master.history import History
 from livehist.master.queries.runner import QueryRunner
+from livehist.master.term_log import TermLog
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import DERIVED_SEEDS
 
@@ -10,7 +10,7 @@ def test_job_is_in_the_stored_history_once_its_submission_is_saved(monkeypatch):
     async def start_submission(runner, submission, commit):
         async def record_commit(writes, response=None):
             tag = runner.committers[submission.query.id].job.spec.tag
-            successor = History(FakeStore(writes), "token")
+            successor = TermLog(FakeStore(writes), "token")
             await successor.load()
             has_jobs.append(successor.has_job(tag, has_query_record=False))
             await commit(writes, response)

@@ -4,9 +4,11 @@ from pyroaring import BitMap
 
 from livehist.control.commands import Send
 from livehist.control.uplink import Uplink
+from livehist.model.capacity import Capacity
 from livehist.model.chunks import ChunkPlan
-from livehist.model.control_messages import Capacity, Directive, Estimate, JobDirective
+from livehist.model.control_messages import Directive
 from livehist.model.files import FileRecord
+from livehist.model.job_directives import Estimate, JobDirective
 from livehist.model.queries import Code, Job, QueryOptions
 from livehist.scheduling.constants import CHUNK_OVERHEAD_EVENTS
 

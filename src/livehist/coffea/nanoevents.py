@@ -24,12 +24,12 @@ from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
 from coffea.nanoevents.util import quote, tuple_to_key
 
+from livehist.derived_files.row_tables import find_counters
 from livehist.errors import InvalidRequestError
 from livehist.events.columns import ChunkColumns
 from livehist.events.forms import describe_computed_field
 from livehist.events.lazy_record import FieldsLoadedOnIteration, LazyRecord
 from livehist.events.run_sums import COLUMNS_ATTRIBUTE
-from livehist.executor.row_tables import find_counters
 from livehist.fast_awkward import records
 from livehist.fast_awkward.layouts import create_indexed
 

@@ -1,7 +1,7 @@
 """`livehist.jit`.
 
 Machine code is kept per process by content, not by function object, so a function that is defined or unpickled anew
-for every chunk is compiled once. In executors, livehist.executor.numba_cache also shares it between processes.
+for every chunk is compiled once. In executors, livehist.analysis_state.numba_cache also shares it between processes.
 """
 
 import difflib

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
-from livehist.model.control_messages import JobReport
+from livehist.model.job_reports import JobReport
 from livehist.outputs.partial import are_disjoint
 
 

@@ -13,8 +13,12 @@ from livehist.control.commands import Send
 from livehist.control.directive_budget import DirectiveBudget
 from livehist.control.job_errors import isolate_job_errors
 from livehist.control.ledger import Ledger
+from livehist.model.capacity import Capacity
 from livehist.model.codec import encode
-from livehist.model.control_messages import Assignment, Capacity, Directive, JobDirective, JobEvents, JobReport, Report
+from livehist.model.control_messages import Directive, Report
+from livehist.model.job_directives import Assignment, JobDirective
+from livehist.model.job_events import JobEvents
+from livehist.model.job_reports import JobReport
 from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.

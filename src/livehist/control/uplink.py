@@ -6,7 +6,10 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
-from livehist.model.control_messages import Capacity, Directive, JobEvents, JobReport, Report
+from livehist.model.capacity import Capacity
+from livehist.model.control_messages import Directive, Report
+from livehist.model.job_events import JobEvents
+from livehist.model.job_reports import JobReport
 from livehist.model.queries import ChunkFailure
 
 MAX_UNACKNOWLEDGED_EVENTS = 1000

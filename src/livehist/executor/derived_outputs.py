@@ -16,24 +16,24 @@ import awkward as ak
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.derived_files.row_files import build_stored_name, encode_table
+from livehist.derived_files.row_tables import Table, build_table
+from livehist.derived_files.table_promotion import concatenate_tables, have_equal_schemas
 from livehist.errors import OutputError
 from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import OpenFriend
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.file_index import FileIndex
-from livehist.executor.failures import AnalysisRefusedError
 from livehist.executor.protocol import AppendBlock, DeclareTarget, SealFile
-from livehist.executor.row_files import build_stored_name, encode_table
-from livehist.executor.row_tables import Table, build_table
 from livehist.executor.sources import MemorySource, ReadChannel
 from livehist.executor.stored_parts import StoredParts
-from livehist.executor.table_promotion import concatenate_tables, have_equal_schemas
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.derived import BLOCK_BYTES, ColumnNotes, DerivedPart, Encoding, Target, split_blocks
 from livehist.model.derived_values import SelectedEntries, StoredRows
 from livehist.model.entries import encode_entries, list_entries
+from livehist.model.failures import AnalysisRefusedError
 from livehist.outputs.derived import EntryList, Rows
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes.mapping import prefix_error

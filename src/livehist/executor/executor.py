@@ -15,17 +15,19 @@ from typing import Any
 import msgspec
 from numba.core.event import install_timer
 
+from livehist.analysis_state.environment import set_analysis_variables
+from livehist.analysis_state.global_generators import compute_seed
+from livehist.analysis_state.object_graph import LibraryObjects
+from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import is_local
-from livehist.executor import failures
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
-from livehist.executor.environment import set_analysis_variables
-from livehist.executor.global_generators import compute_seed
 from livehist.executor.loader import AnalysisLoader
-from livehist.executor.object_graph import LibraryObjects
-from livehist.executor.prefilled_state import PrefilledStateGuard
+from livehist.executor.probes.prefilled_state import PrefilledStateGuard
+from livehist.executor.probes.seed_guard import SeedGuard
+from livehist.executor.probes.stored_numbers import RunRange, StoredNumberGuard
 from livehist.executor.protocol import (
     ENVIRONMENT_FILE,
     FILES_DIRECTORY,
@@ -39,11 +41,9 @@ from livehist.executor.protocol import (
     list_imported_libraries,
 )
 from livehist.executor.run_sum import RunSum, append_part
-from livehist.executor.seed_guard import SeedGuard
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
-from livehist.executor.stored_numbers import RunRange, StoredNumberGuard
-from livehist.executor.working_directory import WorkingDirectory
+from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import DerivedPart, Target

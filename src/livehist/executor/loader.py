@@ -14,25 +14,31 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from livehist.environment.pandas_options import set_changed_options
-from livehist.executor.frozen_values import FrozenValueWatch, compute_current_keys
-from livehist.executor.function_caches import FunctionCaches
-from livehist.executor.global_generators import (
+from livehist.analysis_state.frozen_values import FrozenValueWatch, compute_current_keys
+from livehist.analysis_state.function_caches import FunctionCaches
+from livehist.analysis_state.global_generators import (
     get_global_state,
     seed_global_generators,
     set_client_digests,
     take_explicit_seeds,
 )
-from livehist.executor.import_check import ImportCheck
-from livehist.executor.import_hook import ImportHook
-from livehist.executor.object_graph import LibraryObjects
+from livehist.analysis_state.import_check import ImportCheck
+from livehist.analysis_state.import_hook import ImportHook
+from livehist.analysis_state.object_graph import LibraryObjects
+from livehist.analysis_state.repeated_imports import undo_repeated_changes
+from livehist.analysis_state.state_records import (
+    MappingRecord,
+    Record,
+    SetRecord,
+    create_process_records,
+    list_changed_keys,
+)
+from livehist.analysis_state.state_snapshot import StateOrigin, StateSnapshot
+from livehist.analysis_state.withheld_inputs import WithheldInputGuard
+from livehist.analysis_state.working_directory import WorkingDirectory
+from livehist.environment.pandas_options import set_changed_options
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
-from livehist.executor.repeated_imports import undo_repeated_changes
-from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.splitting import call_unmonitored
-from livehist.executor.state_records import MappingRecord, Record, SetRecord, create_process_records, list_changed_keys
-from livehist.executor.withheld_inputs import WithheldInputGuard
-from livehist.executor.working_directory import WorkingDirectory
 from livehist.model.codec import decode
 from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import list_behavior_data
@@ -72,7 +78,7 @@ class AnalysisLoader:
         has_client_secret: bool,
     ) -> None:
         self._analysis: Any = None
-        self.snapshot = Snapshot(library_objects)
+        self.snapshot = StateSnapshot(library_objects)
         self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
         self._working_directory = working_directory
         self._library_objects = library_objects
@@ -194,7 +200,7 @@ class AnalysisLoader:
     def _load_analysis(self) -> None:
         self._function_caches.start_load()
         previous_snapshot = self.snapshot
-        self._analysis, self.snapshot = None, Snapshot(self._library_objects)
+        self._analysis, self.snapshot = None, StateSnapshot(self._library_objects)
         self._working_directory.enter_directory()
         seed_global_generators(_IMPORT_SEED)
         for name in self._import_hook.list_shipped_modules():
@@ -214,7 +220,7 @@ class AnalysisLoader:
         self._function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])
         self._process_records = create_process_records()
-        self.snapshot.origins |= dict.fromkeys(self._process_records, Origin.MODULE)
+        self.snapshot.origins |= dict.fromkeys(self._process_records, StateOrigin.MODULE)
         if not self._has_reported_reload:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
@@ -247,19 +253,19 @@ class AnalysisLoader:
         self._library_objects.add_modules(excluded_names=[*packages, *shipped_modules])
         package_values, module_values = (
             [value for module in modules.values() for value in snapshot.add_namespace(vars(module), origin)]
-            for modules, origin in ((packages, Origin.PACKAGE), (shipped_modules, Origin.MODULE))
+            for modules, origin in ((packages, StateOrigin.PACKAGE), (shipped_modules, StateOrigin.MODULE))
         )
-        snapshot.add_values(package_values, Origin.PACKAGE)
+        snapshot.add_values(package_values, StateOrigin.PACKAGE)
         for variable in list_changed_variables(analysis) if self._analysis is None else ():
             owner, name = variable.find_owner()
             snapshot.client_bindings.add((id(owner if isinstance(owner, type) else vars(owner)), name))
-            snapshot.add_values([variable.get_value()], Origin.CLIENT)
-        snapshot.add_values(cached_values, Origin.CLIENT)
-        snapshot.add_values(module_values, Origin.MODULE)
-        snapshot.add_values([analysis], Origin.INSTANCE)
+            snapshot.add_values([variable.get_value()], StateOrigin.CLIENT)
+        snapshot.add_values(cached_values, StateOrigin.CLIENT)
+        snapshot.add_values(module_values, StateOrigin.MODULE)
+        snapshot.add_values([analysis], StateOrigin.INSTANCE)
         for behavior, key in list_behavior_data() if self._analysis is None else ():
             snapshot.client_bindings.add((id(behavior), key))
-            snapshot.add_values([behavior[key]], Origin.CLIENT)
+            snapshot.add_values([behavior[key]], StateOrigin.CLIENT)
         library_names = {"__main__", "builtins", *self.artifact.libraries} - packages.keys()
         snapshot.add_library_attributes(sys.modules[name] for name in sorted(library_names) if name in sys.modules)
 
@@ -287,7 +293,7 @@ class AnalysisLoader:
             if new_generators or random_state != pickle.dumps(get_global_state()):
                 snapshot.problem = f"{name} uses random numbers, and is imported inside a function"
             elif any(
-                snapshot.origins[record] is not Origin.CLIENT and record.owner is not sys.getrecursionlimit
+                snapshot.origins[record] is not StateOrigin.CLIENT and record.owner is not sys.getrecursionlimit
                 for record in earlier_changes  # A cached function raises the recursion limit while it runs.
             ):
                 snapshot.problem = f"{name} is imported inside a function, after a change to another module"

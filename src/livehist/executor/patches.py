@@ -26,11 +26,13 @@ class Patch(NamedTuple):
 
 PATCHES = (
     # First, because the modules of later patches define numba functions.
-    Patch("numba.jit", "executor.numba_cache", "install_dispatcher", "verify_dispatcher"),
-    Patch("numba.vectorize", "executor.bounds_checks", "install_ufunc_checks", "verify_ufunc_checks"),
-    Patch("functools.lru_cache", "executor.function_caches", "install_cache_observer", "verify_cache_observer"),
-    Patch("random and numpy.random", "executor.global_generators", "install_entropy_source", "verify_entropy_source"),
-    Patch("open, os and subprocess", "executor.input_patches", "install_input_patches", "verify_input_patches"),
+    Patch("numba.jit", "analysis_state.numba_cache", "install_dispatcher", "verify_dispatcher"),
+    Patch("numba.vectorize", "analysis_state.bounds_checks", "install_ufunc_checks", "verify_ufunc_checks"),
+    Patch("functools.lru_cache", "analysis_state.function_caches", "install_cache_observer", "verify_cache_observer"),
+    Patch(
+        "random and numpy.random", "analysis_state.global_generators", "install_entropy_source", "verify_entropy_source"
+    ),
+    Patch("open, os and subprocess", "analysis_state.input_patches", "install_input_patches", "verify_input_patches"),
     Patch("float32 ufuncs of numpy", "outputs.fast_numpy.patches", "install_fast_loops"),
     Patch("awkward and vector", "fast_awkward.patches", "install_fast_paths"),
     Patch("boost_histogram.Histogram", "outputs.fills.patches", "install_fast_fills"),

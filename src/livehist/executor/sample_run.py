@@ -11,17 +11,17 @@ import awkward as ak
 import hist
 import numpy as np
 
+from livehist.analysis_state.object_graph import LibraryObjects
+from livehist.analysis_state.state_records import create_process_records
+from livehist.analysis_state.state_snapshot import StateOrigin, StateSnapshot
+from livehist.derived_files.row_files import encode_table
+from livehist.derived_files.row_tables import Table
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.store import encode_record
 from livehist.events.reader import EventReader
-from livehist.executor.object_graph import LibraryObjects
-from livehist.executor.row_files import encode_table
-from livehist.executor.row_tables import Table
 from livehist.executor.run_sum import RunSum
-from livehist.executor.snapshot import Origin, Snapshot
 from livehist.executor.sources import MemorySource
-from livehist.executor.state_records import create_process_records
 from livehist.model.chunks import Chunk
 from livehist.model.derived import Encoding
 from livehist.model.files import FileRecord
@@ -58,9 +58,9 @@ class SampleRun:
         self, analysis: Callable[[Any], object], source: MemorySource, file: FileRecord, chunk_count: int
     ) -> None:
         Rules([], [], [])
-        snapshot, reader, total = Snapshot(self._library_objects), EventReader(), RunSum(())
-        snapshot.add_values([lambda: analysis, {"list": []}], Origin.CLIENT)
-        snapshot.origins |= dict.fromkeys(create_process_records(), Origin.MODULE)
+        snapshot, reader, total = StateSnapshot(self._library_objects), EventReader(), RunSum(())
+        snapshot.add_values([lambda: analysis, {"list": []}], StateOrigin.CLIENT)
+        snapshot.origins |= dict.fromkeys(create_process_records(), StateOrigin.MODULE)
         for index in range(chunk_count):
             events = reader.open_chunk(source, file, 0, _EVENT_COUNT).build_events({})
             total.add_chunk(Chunk(index, index, "sample", file, 0, _EVENT_COUNT, has_moments=True), analysis(events))

@@ -32,7 +32,9 @@ OUTPUT_FACTOR = 4  # Every part creates and merges outputs, so its arrays may be
 # fixed cost per call.
 _EXEMPT_MODULES = (
     "importlib",
+    "livehist.analysis_state",
     "livehist.coffea",
+    "livehist.derived_files",
     "livehist.events.columns",
     "livehist.executor",
     "livehist.outputs",

@@ -6,11 +6,11 @@ import awkward as ak
 import numpy as np
 from msgspec.structs import replace
 
+from livehist.derived_files.row_tables import Table, count_items, read_table, restore_unknown_types
 from livehist.errors import OutputError
 from livehist.events.composed_columns import OpenFriend
 from livehist.events.index.type_key import compute_type_key
 from livehist.events.reader import EventReader
-from livehist.executor.row_tables import Table, count_items, read_table, restore_unknown_types
 from livehist.executor.sources import MemorySource
 from livehist.model.derived import OUTDATED_PART_ERROR, TYPE_DIGEST_BYTES, DerivedPart
 

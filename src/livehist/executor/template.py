@@ -18,9 +18,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-from livehist.executor import numba_cache, protocol, warm_up
+from livehist.analysis_state import numba_cache
+from livehist.analysis_state.object_graph import LibraryObjects
+from livehist.executor import protocol, warm_up
 from livehist.executor.executor import Executor
-from livehist.executor.object_graph import LibraryObjects
 from livehist.executor.sample_run import SampleRun
 from livehist.system import access_rules, isolation
 from livehist.system.channel import BlockingChannel

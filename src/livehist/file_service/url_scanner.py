@@ -14,8 +14,8 @@ from weakref import WeakValueDictionary
 import msgspec
 from msgspec import Struct
 
+from livehist.analysis_state.environment import build_template_environment
 from livehist.errors import UnavailableError
-from livehist.executor.environment import build_template_environment
 from livehist.file_service.fork_client import ForkClient
 from livehist.file_service.scanner_pool import (
     DESCRIBE_TIMEOUT,

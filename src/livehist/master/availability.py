@@ -126,7 +126,9 @@ class Availability:
             self.unstartable_sites ^= {site}
             self._topology_version = None
 
-    def refresh(self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float) -> None:
+    def update_readable_chunks(
+        self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float
+    ) -> None:
         if self._is_retry_due(remaining, now):
             self._start_retry(now)
         if topology_version == self._topology_version:

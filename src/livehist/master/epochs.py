@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.flush_statistics import FlushStatistics
-from livehist.model.control_messages import FlushOrder, JobReport
+from livehist.model.job_directives import FlushOrder
+from livehist.model.job_reports import JobReport
 from livehist.scheduling.constants import SITE_MOVE_SECONDS
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.

@@ -5,7 +5,7 @@ from collections import defaultdict
 from operator import itemgetter
 
 from livehist import metrics
-from livehist.model.control_messages import JobEvents, WaitReason
+from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.urls import strip_credentials
 
 SLOWEST_FILE_COUNT = 3

@@ -22,7 +22,6 @@ from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
 from livehist.master.foreign_sites import ForeignSites
-from livehist.master.history import History
 from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
 from livehist.master.queries.committer import Committer
@@ -32,12 +31,14 @@ from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
 from livehist.master.settings import LeaderSettings
+from livehist.master.term_log import TermLog
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
 from livehist.model.client_messages import Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
-from livehist.model.control_messages import Directive, JobEvents, Report
+from livehist.model.control_messages import Directive, Report
 from livehist.model.derived_messages import LocateRoots, RootServers
+from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import FailureKind, Status
@@ -83,13 +84,13 @@ class Leader:
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
-        self._history, self._foreign_sites = History(store, settings.admin_token), ForeignSites()
-        self._derived = manager.DerivedManager(store, self._history, references, self._stores, self.tasks)
+        self._term_log, self._foreign_sites = TermLog(store, settings.admin_token), ForeignSites()
+        self._derived = manager.DerivedManager(store, self._term_log, references, self._stores, self.tasks)
         self._runner = QueryRunner(
             self._table,
             self._machine,
             Publisher(self.catalog, self._derived),
-            self._history,
+            self._term_log,
             self.tasks,
             settings.profile,
             settings.memory_limit_bytes,
@@ -125,7 +126,7 @@ class Leader:
             self._table.load(),
             self._requests.load(),
             self._workers.load(),
-            self._history.load(),
+            self._term_log.load(),
             self._retention_clock.load(),
         )
         self.records_loaded.set()
@@ -144,7 +145,7 @@ class Leader:
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._workers.run())
-        self.tasks.spawn(self._history.run())
+        self.tasks.spawn(self._term_log.run())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
         self.tasks.spawn(run_background_scans(self.catalog))
@@ -153,10 +154,10 @@ class Leader:
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
         if self.records_loaded.is_set():
-            if not self._foreign_sites.accept_report(report, self._history.cluster_id):
+            if not self._foreign_sites.accept_report(report, self._term_log.cluster_id):
                 return
             for token in (report.term_token, *report.worker_term_tokens):
-                self._history.check_term_token(token)
+                self._term_log.check_term_token(token)
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
@@ -259,7 +260,7 @@ class Leader:
             match command:
                 case Send(address, message):
                     if isinstance(message, Directive) and not message.needs_capacity:
-                        message.cluster_id, message.term_token = self._history.cluster_id, self._history.saved_token
+                        message.cluster_id, message.term_token = self._term_log.cluster_id, self._term_log.saved_token
                     self._network.send(address, message)
                 case EndQuery(job):
                     self._runner.committers[job.spec.query_id].request_end(command)
@@ -280,7 +281,7 @@ class Leader:
     async def _maintain_blobs(self) -> None:
         # Listings are cheaper once the names are loaded, but a lost volume must not stop repair and collection.
         await asyncio.wait([self.tasks.spawn(self._table.archive.load_blob_names())], timeout=ARCHIVE_LOAD_SECONDS)
-        await self._blobs.maintain(
+        await self._blobs.repair_and_collect_blobs(
             self._store,
             lambda: self.catalog.list_blobs() | self._table.list_blobs(),
             self._table.archive.blob_names,

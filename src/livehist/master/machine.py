@@ -17,8 +17,12 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
 from livehist.master.startup_errors import StartupErrors
+from livehist.model.capacity import Capacity
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity, JobDirective, JobEvents, JobReport, Report, WaitReason
+from livehist.model.control_messages import Report
+from livehist.model.job_directives import Assignment, JobDirective
+from livehist.model.job_events import JobEvents, WaitReason
+from livehist.model.job_reports import JobReport
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
@@ -256,7 +260,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job.is_ending or not job.has_plan or self._sites_without_report:
             return False
         job.availability.record_progress(job.unfinished_count, job.ledger.owned, now)
-        job.availability.refresh(self.children, self.topology_version, job.ledger.owned, now)
+        job.availability.update_readable_chunks(self.children, self.topology_version, job.ledger.owned, now)
         return True
 
     def _plan_job(self, job: ClusterJob, now: float) -> None:
@@ -264,7 +268,7 @@ class MasterMachine(Parent[ClusterJob]):
             job.priority = self._priorities.compute_priority(job)
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
         read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
-        job.is_popular = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
+        job.fits_column_cache = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
         local_by_site, readable = job.availability.local_by_site, job.availability.readable
         sites = [
             build_candidate(

@@ -76,17 +76,17 @@ class Peers:
         If no master hears a site, or no master can do better, the term goes on, so that queries can end as incomplete.
         """
         deadlines: dict[str, float] = {}  # By site.
-        overheard_at = get_time()
+        peer_reported_at = get_time()
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             attached = {name for name, site in machine.children.items() if site.is_responsive(get_time())}
             missing = set(self._settings.site_names) - attached
             peers = list(filter(None, await self._fetch_peer_states())) if missing else []
-            if overheard := missing & {site for peer in peers for site in peer.reporting_sites}:
-                overheard_at = get_time()
-            is_connected = not missing or get_time() - overheard_at >= ISOLATION_TIMEOUT_SECONDS
+            if peer_reported := missing & {site for peer in peers for site in peer.reporting_sites}:
+                peer_reported_at = get_time()
+            is_connected = not missing or get_time() - peer_reported_at >= ISOLATION_TIMEOUT_SECONDS
             self._expire_resignations([term * is_connected, *(peer.connected_term for peer in peers)])
-            sites = sorted(site for site in overheard if self._should_resign(site, peers, bool(attached)))
+            sites = sorted(site for site in peer_reported if self._should_resign(site, peers, bool(attached)))
             deadlines = {site: deadlines.get(site, get_time() + ISOLATION_TIMEOUT_SECONDS) for site in sites}
             machine.may_time_out = not sites
             if isolated := [site for site, deadline in deadlines.items() if get_time() >= deadline]:

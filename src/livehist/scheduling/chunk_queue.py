@@ -8,8 +8,10 @@ from operator import itemgetter
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Backlog, JobEvents, WaitReason
 from livehist.model.files import is_url
+from livehist.model.job_directives import Assignment
+from livehist.model.job_events import JobEvents, WaitReason
+from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.outputs.partial import Partial
 from livehist.scheduling import constants

@@ -6,7 +6,8 @@ from collections import deque
 from collections.abc import Iterable
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Estimate, JobEvents, WaitReason
+from livehist.model.job_directives import Estimate
+from livehist.model.job_events import JobEvents, WaitReason
 from livehist.scheduling import constants
 
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)

@@ -9,7 +9,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Estimate
+from livehist.model.job_directives import Estimate
 from livehist.model.queries import Usage
 from livehist.scheduling.estimator import DEFAULT_ESTIMATE, Estimator
 

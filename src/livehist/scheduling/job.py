@@ -6,7 +6,8 @@ from collections import defaultdict
 from pyroaring import BitMap
 
 from livehist.control.ledger import Ledger
-from livehist.model.control_messages import Backlog, JobDirective
+from livehist.model.job_directives import JobDirective
+from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import ChunkTable
@@ -19,8 +20,8 @@ class PlannedJob:
     """`planned` has the chunks that each child should run. It gets those that are pending.
 
     `recalled` has the chunks in each child's queue that are planned for another. `non_local` are the planned chunks
-    that their child reads from another node. The data of a job that `is_popular` was read recently and fits in the
-    column caches, so partners have probably cached it, or will use it again.
+    that their child reads from another node. With `fits_column_cache`, the job's data was read recently and fits in
+    the column caches, so partners have probably cached it, or will use it again.
     """
 
     def __init__(self, spec: Job) -> None:
@@ -37,7 +38,7 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
-        self.is_popular = False
+        self.fits_column_cache = False
 
     @property
     def unfinished_count(self) -> int:
@@ -76,6 +77,6 @@ class PlannedJob:
 
     def complete_job_directive(self, child: str, job_directive: JobDirective) -> None:
         if self.is_working(child):
-            job_directive.estimate, job_directive.is_popular = self.estimator.reference, self.is_popular
+            job_directive.estimate, job_directive.fits_column_cache = self.estimator.reference, self.fits_column_cache
             if child in self.recalled:
                 job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None

@@ -85,7 +85,7 @@ class Placement:
         self._seconds_per_weight = estimate.seconds_per_weight
         self._link_seconds_per_weight = self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
         chunks_per_weight = len(self._unstarted) / max(1.0, job.table.sum_weights(self._unstarted))
-        self._expects_hits = job.is_popular and not is_cross_site
+        self._expects_hits = job.fits_column_cache and not is_cross_site
         if self._expects_hits:  # A partner only checks that the file is unchanged. A miss pays for later queries.
             self._transfer_seconds_per_weight = constants.TRANSFER_SECONDS_PER_CHUNK * chunks_per_weight
         self._read_seconds_per_weight = self._transfer_seconds_per_weight  # At the reader; the former at the source.

@@ -9,7 +9,7 @@ from random import Random
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment
+from livehist.model.job_directives import Assignment
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
 

@@ -23,7 +23,7 @@ MAX_VALUE_BYTES = 1 << 20
 MAX_TOTAL_VALUE_BYTES = 4 << 20
 
 
-class Candidate(NamedTuple):
+class ImportCandidate(NamedTuple):
     """A variable that the analysis may use, and to which the reference import gave the client's `value`."""
 
     variable: Variable
@@ -73,7 +73,7 @@ def get_package_version(name: str) -> str | None:
     )
 
 
-def _select_values(comparison: Comparison, candidates: list[Candidate]) -> dict[Variable, Any]:
+def _select_values(comparison: Comparison, candidates: list[ImportCandidate]) -> dict[Variable, Any]:
     values, free_bytes = {}, MAX_TOTAL_VALUE_BYTES
     for variable, value, _, is_named in sorted(candidates, key=lambda candidate: not candidate.is_named):
         is_definition = variable.is_defined_as(value) or isinstance(value, ModuleType) or is_importable(value)
@@ -87,14 +87,14 @@ def _select_values(comparison: Comparison, candidates: list[Candidate]) -> dict[
     return values
 
 
-def _build_cache_key(comparison: Comparison, candidates: list[Candidate], directories: Collection[str]) -> object:
+def _build_cache_key(comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]) -> object:
     summaries = tuple((item.variable, item.digest, item.is_named) for item in candidates)
     return summaries, tuple(comparison.module_names), bool(comparison.opened_paths), frozenset(directories)
 
 
 @cached(LRUCache(16), key=_build_cache_key, lock=threading.Lock())
 def _describe_variables(
-    comparison: Comparison, candidates: list[Candidate], directories: Collection[str]
+    comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]
 ) -> tuple[list[ExpectedVariable], bytes, frozenset[str]]:
     values, package_names = _select_values(comparison, candidates), list_package_names(comparison.module_names)
     variables = [
@@ -116,7 +116,7 @@ def _describe_variables(
 
 
 def build_expected_import(
-    comparison: Comparison, candidates: list[Candidate], directories: Collection[str]
+    comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]
 ) -> tuple[ExpectedImport, frozenset[str]]:
     """Also return the absolute paths in its values."""
     variables, pickled_values, paths = _describe_variables(comparison, candidates, directories)

@@ -21,7 +21,7 @@ from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder, list_reachable_objects
 from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.bundle_files import BundleFiles
-from livehist.shipping.expected_import import Candidate, build_expected_import
+from livehist.shipping.expected_import import ImportCandidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
 from livehist.shipping.iterated_sets import (
@@ -352,7 +352,7 @@ def find_module_changes(
             else:
                 changes.detached[variable] = shared_objects
     candidates = [
-        Candidate(variable, values[variable], digests[variable], is_named)
+        ImportCandidate(variable, values[variable], digests[variable], is_named)
         for variable in comparison.equal_variables
         if variable not in changes.values
         and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))

@@ -9,9 +9,10 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
+from livehist.model.capacity import Capacity
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Capacity
 from livehist.model.files import is_url
+from livehist.model.job_directives import Assignment
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import hash_pairs
 from livehist.submaster.site_job import SiteJob

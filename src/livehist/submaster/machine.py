@@ -9,7 +9,11 @@ from pyroaring import BitMap
 from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import Capacity, Directive, JobDirective, JobEvents, JobReport, Report
+from livehist.model.capacity import Capacity
+from livehist.model.control_messages import Directive, Report
+from livehist.model.job_directives import JobDirective
+from livehist.model.job_events import JobEvents
+from livehist.model.job_reports import JobReport
 from livehist.model.node_messages import FlushReason, Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
@@ -273,9 +277,9 @@ class SubmasterMachine:
             cache_bytes = sum(worker.capacity.column_cache_bytes for worker in self.packetizer.children.values())
             incarnations = {name: worker.report.incarnation for name, worker in self.packetizer.children.items()}
             site, workers = self._own_capacity.site, self.packetizer.children.items()
-            guest_sites = {name: worker.capacity.site for name, worker in workers if worker.capacity.site != site}
+            home_sites = {name: worker.capacity.site for name, worker in workers if worker.capacity.site != site}
             is_changing = any(worker.capacity.is_changing_sites for _, worker in workers)
-            capacity = Capacity(site, slots, servers, cache_bytes, incarnations, guest_sites, is_changing)
+            capacity = Capacity(site, slots, servers, cache_bytes, incarnations, home_sites, is_changing)
             capacity.workers_without_ptrace = [name for name, item in workers if item.capacity.workers_without_ptrace]
             self.uplink.set_capacity(capacity)
         job_reports = {}

@@ -6,7 +6,9 @@ from pyroaring import BitMap
 
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.parent import Child, Parent
-from livehist.model.control_messages import FlushOrder, JobDirective, JobReport, Report
+from livehist.model.control_messages import Report
+from livehist.model.job_directives import FlushOrder, JobDirective
+from livehist.model.job_reports import JobReport
 from livehist.model.node_messages import FlushReason
 from livehist.submaster import rounds
 from livehist.submaster.rounds import PeerGroups, Round

@@ -10,7 +10,10 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.job_errors import build_job_failure
 from livehist.control.parent import Child
-from livehist.model.control_messages import Capacity, JobDirective, JobEvents, JobReport, WaitReason
+from livehist.model.capacity import Capacity
+from livehist.model.job_directives import JobDirective
+from livehist.model.job_events import JobEvents, WaitReason
+from livehist.model.job_reports import JobReport
 from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
 from livehist.scheduling.packets import PacketScheduler
@@ -58,14 +61,14 @@ class Packetizer(OutputCollector):
         job.priority = self._priority_by_job_id.get(job_id, job.priority)
         if job_directive.estimate is not None:
             job.estimator.set_prior(job_directive.estimate)
-            job.is_popular = job_directive.is_popular
+            job.fits_column_cache = job_directive.fits_column_cache
         if job_directive.recalled:
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
             self._plan_exclusive_roots(job, job.add_grant(grant))
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
-            is_planned &= bool(job.ledger.holders) or not job.is_popular  # Balancing first saves the recalls.
+            is_planned &= bool(job.ledger.holders) or not job.fits_column_cache  # Balancing first saves the recalls.
             if not (is_planned and job.ledger.holders):
                 self._planner.request_plan(job, now, is_optional=is_planned)
             if not is_planned and self._planner.may_borrow:

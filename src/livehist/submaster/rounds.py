@@ -18,7 +18,7 @@ from livehist.control.flushing import (
     compute_transfer_timeout,
     estimate_transfer_seconds,
 )
-from livehist.model.control_messages import Contribution
+from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import ShardTree
 
 GROUP_SIZE = 12  # At a site of more than 72 workers, groups grow with the square root of its size.

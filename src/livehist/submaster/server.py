@@ -21,10 +21,11 @@ from livehist.control.relay import (
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, NotFoundError
 from livehist.file_service.derived_service import FileServer
+from livehist.model.capacity import Capacity
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import Buffer
-from livehist.model.control_messages import Capacity, Directive, Probe, ProbeReply, Report
+from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived_messages import LocateRoots, RelayCall
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt

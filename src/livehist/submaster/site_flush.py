@@ -5,7 +5,7 @@ import math
 from pyroaring import BitMap
 
 from livehist.control.flushing import compute_transfer_timeout, estimate_transfer_seconds
-from livehist.model.control_messages import FlushOrder
+from livehist.model.job_directives import FlushOrder
 from livehist.model.node_messages import FlushReason
 from livehist.submaster.site_job import SiteJob
 

@@ -13,7 +13,7 @@ FOREIGN_WORKER_TIMEOUT_SECONDS = 10.0  # An ignored worker tries the other sub-m
 
 
 class SiteIdentity:
-    """A worker keeps its term token until a leader has checked it, and has saved the outcome. See `History`."""
+    """A worker keeps its term token until a leader has checked it, and has saved the outcome. See `TermLog`."""
 
     def __init__(self, file: IdentityFile) -> None:
         self._file = file

@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import Assignment, Backlog
 from livehist.model.files import is_url
+from livehist.model.job_directives import Assignment
+from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.scheduling.job import PlannedJob
 from livehist.submaster.chunk_failures import ChunkFailures

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from livehist import errors
 from livehist.errors import InvalidRequestError, LivehistError, ProtocolError
 
-PROTOCOL_VERSION = 8
+PROTOCOL_VERSION = 9
 MAGIC = b"LH"
 PREFIX = struct.Struct("<2sHI")
 

@@ -10,15 +10,11 @@ from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
-from livehist.model.control_messages import (
-    Capacity,
-    Directive,
-    JobDirective,
-    JobEvents,
-    JobReport,
-    Probe,
-    Report,
-)
+from livehist.model.capacity import Capacity
+from livehist.model.control_messages import Directive, Probe, Report
+from livehist.model.job_directives import JobDirective
+from livehist.model.job_events import JobEvents
+from livehist.model.job_reports import JobReport
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
 from livehist.scheduling.slots import SlotCommand, SlotScheduler

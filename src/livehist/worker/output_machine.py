@@ -10,7 +10,9 @@ from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
 from livehist.model.codec import Buffer
-from livehist.model.control_messages import Contribution, JobDirective, JobEvents, JobReport
+from livehist.model.job_directives import Contribution, JobDirective
+from livehist.model.job_events import JobEvents
+from livehist.model.job_reports import JobReport
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial, merge_partials
 

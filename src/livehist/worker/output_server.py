@@ -10,7 +10,7 @@ from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, compute_delivery_timeout, isolate_merge_errors, perform_merge
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
 from livehist.model.codec import Buffer, count_bytes
-from livehist.model.control_messages import Contribution
+from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
 from livehist.outputs.partial import Partial
 from livehist.outputs.shards import split_partial

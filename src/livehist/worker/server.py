@@ -17,8 +17,11 @@ from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
+from livehist.model.capacity import Capacity
 from livehist.model.client_messages import DrainNode, DrainProgress
-from livehist.model.control_messages import Assignment, Capacity, Directive, JobEvents, Probe, ProbeReply, Report
+from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
+from livehist.model.job_directives import Assignment
+from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import warm_up

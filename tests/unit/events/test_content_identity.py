@@ -20,7 +20,7 @@ from livehist.events.run_sums import sum_runs
 from livehist.model.catalog_messages import ScanDepth
 from tests.event_files import invert_byte, open_chunk, read_column
 from tests.storage_servers import start_https_server, start_xrootd_server
-from tests.unit.test_deferred_hashing import check_values, write_large_file
+from tests.unit.catalog.test_deferred_hashing import check_values, write_large_file
 
 ROOT_FILES = Path(__file__).parents[2] / "root_files"
 

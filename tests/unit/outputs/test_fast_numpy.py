@@ -1,6 +1,6 @@
 """Differential tests of the float32 loops against numpy's own, in a process with the numeric profile.
 
-`python -m tests.unit.test_fast_numpy` compares all 2^32 values of the first argument, which takes about 20 minutes.
+`python -m tests.unit.outputs.test_fast_numpy` compares all 2^32 values of the first argument, in about 20 minutes.
 """
 
 import os

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from livehist.master.derived.copy_states import CopyStates
-from livehist.master.derived.placement import MIN_COPY_COUNT, Placement, hash_text
+from livehist.master.derived.placement import MIN_COPY_COUNT, CopyPlacement, hash_text
 from livehist.model.files import FileRecord
 
 MAX_VERIFIED_BYTES = 1 << 30  # These two limit what one node hashes in one audit. The next audit continues.
@@ -62,7 +62,7 @@ class Audit:
         self,
         inventory: Inventory,
         new_files: list[FileRecord] | None,
-        placement: Placement,
+        placement: CopyPlacement,
         states: CopyStates,
         moved: ReplicasByName,
         now: float,

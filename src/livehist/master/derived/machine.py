@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from livehist.master.derived import placement
 from livehist.master.derived.audit import Audit, Copy, Inventory, References, ReplicasByName
-from livehist.master.derived.placement import Diversity, Placement, StoreNode, hash_text
+from livehist.master.derived.placement import CopyPlacement, Diversity, StoreNode, hash_text
 from livehist.master.derived.publication import Publication, Task
 from livehist.master.derived.query_files import QueryFiles, RepairOutcome
 from livehist.model.derived import JobTag, PartsByTarget, compute_listing_digest, parse_job_tag, parse_query_id
@@ -88,10 +88,10 @@ Command = RequestDigests | TakeInventory | RepairFiles | UpdateManifests | Start
 
 
 class DerivedMachine:
-    """`has_job` is `History.has_job`."""
+    """`has_job` is `TermLog.has_job`."""
 
     def __init__(self, has_job: Callable[[JobTag, bool], bool]) -> None:
-        self.placement = Placement()
+        self.placement = CopyPlacement()
         self._has_job = has_job
         self._closed_roots: frozenset[str] = (
             frozenset()

@@ -28,7 +28,7 @@ from livehist.master.derived.query_files import RepairOutcome
 from livehist.master.derived.references import ReferenceIndex, assign_replicas
 from livehist.master.derived.step_queue import StepQueue
 from livehist.master.derived.stores import SiteStores
-from livehist.master.history import History
+from livehist.master.term_log import TermLog
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget
@@ -72,9 +72,9 @@ class DerivedManager:
     """The machine changes only in `_steps`. A step in a thread does not change its `placement`."""
 
     def __init__(
-        self, store: FencedStore, history: History, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet
+        self, store: FencedStore, term_log: TermLog, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet
     ) -> None:
-        self._machine = DerivedMachine(history.has_job)
+        self._machine = DerivedMachine(term_log.has_job)
         self._store = store
         self._references = references
         self._stores = stores

@@ -45,7 +45,7 @@ def _rotate_list(items: list[str], count: int) -> list[str]:
     return items[index:] + items[:index]
 
 
-class Placement:
+class CopyPlacement:
     """Nodes are identified by the storage root of their derived store."""
 
     def __init__(self) -> None:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from livehist.master.derived.audit import Audit, Copy, References, ReplicasByName
 from livehist.master.derived.copy_states import CopyStates
-from livehist.master.derived.placement import Placement
+from livehist.master.derived.placement import CopyPlacement
 from livehist.model.derived import compute_listing_digest, parse_rank
 from livehist.model.files import FileRecord
 
@@ -60,7 +60,7 @@ class QueryFiles:
     def next_audit_at(self) -> float:
         return self.audit_started_at + self.audit_interval
 
-    def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
+    def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: CopyPlacement) -> None:
         """`error` is empty afterwards unless the audit must be repeated."""
         self.audit, self.new_files, self.is_audited = None, None, not audit.inventory.error
         refusing_roots = {copy.target_root for copy in outcome.failed_copies if copy not in outcome.unreadable_copies}
@@ -70,7 +70,7 @@ class QueryFiles:
         self.error = next(iter(outcome.errors + self._list_obstacles(audit, placement)), "")
         self.failed_audit_count = self.failed_audit_count + 1 if self.error and not has_progressed else 0
 
-    def _record_outcome(self, audit: Audit, outcome: RepairOutcome, placement: Placement) -> None:
+    def _record_outcome(self, audit: Audit, outcome: RepairOutcome, placement: CopyPlacement) -> None:
         """A failed read makes its source suspect. Only a repeated one is charged to the target."""
         states = self.states
         for root, corrupt_names in outcome.corrupt_names_by_root.items():
@@ -92,7 +92,7 @@ class QueryFiles:
             if placement.get_change_time(root) > self.audit_started_at:
                 states.suspect_root(root)
 
-    def _record_replicas(self, audit: Audit, placement: Placement) -> None:
+    def _record_replicas(self, audit: Audit, placement: CopyPlacement) -> None:
         self.moved = audit.find_moved_files()
         copies, manifest_files = audit.list_current_copies(self.moved), audit.inventory.manifest_files
         self.outdated_roots = {root for file in manifest_files if file.name in self.moved for root in file.replicas}
@@ -115,7 +115,7 @@ class QueryFiles:
         names = {name for name in audit.list_unreferenced_names() if parse_rank(name) not in saved_ranks}
         return {root for root, listing in audit.names_by_root.items() if not names.isdisjoint(listing)}
 
-    def _list_obstacles(self, audit: Audit, placement: Placement) -> list[str]:
+    def _list_obstacles(self, audit: Audit, placement: CopyPlacement) -> list[str]:
         """Return the reasons, other than failed calls, for which the audit must be repeated."""
         silent_roots = [root for root in placement.nodes if self.digests_by_root.get(root, 0) is None]
         obstacles = [audit.inventory.error] if audit.inventory.error else []

@@ -37,7 +37,7 @@ class SiteStores:
             for root in filter(is_derived_root, capacity.servers_by_root):
                 name, address = root.removeprefix(DERIVED_ROOT_PREFIX), capacity.servers_by_root[root][0]
                 incarnation = capacity.incarnations_by_worker.get(name, site.report.incarnation)
-                home_site = capacity.sites_by_guest.get(name, capacity.site)
+                home_site = capacity.sites_by_failover_worker.get(name, capacity.site)
                 nodes[root] = StoreNode(home_site, address, incarnation, capacity.slots_by_worker.get(name, 0))
         return nodes
 

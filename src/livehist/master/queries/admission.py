@@ -16,7 +16,7 @@ PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 512 * 1024
 
 
-class Admission:
+class QueryAdmission:
     def __init__(self, memory_limit_bytes: int) -> None:
         self._memory_limit_bytes = memory_limit_bytes
         self._queued_by_user: defaultdict[str, dict[StoredQuery, None]] = defaultdict(dict)

@@ -14,13 +14,13 @@ from livehist.environment.profile import check_profile
 from livehist.errors import InvalidRequestError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
-from livehist.master.history import History
 from livehist.master.machine import EndQuery, MasterMachine
-from livehist.master.queries.admission import MIN_RESULT_BYTES, Admission
+from livehist.master.queries.admission import MIN_RESULT_BYTES, QueryAdmission
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
+from livehist.master.term_log import TermLog
 from livehist.model.client_messages import Submit
 from livehist.model.message import Message
 from livehist.model.nesting import check_nesting
@@ -64,7 +64,7 @@ class QueryRunner:
         table: QueryTable,
         machine: MasterMachine,
         publisher: Publisher,
-        history: History,
+        term_log: TermLog,
         tasks: TaskSet,
         profile: dict[str, str],
         memory_limit_bytes: int,
@@ -72,11 +72,11 @@ class QueryRunner:
         send_artifacts: Callable[[dict[str, bytes]], None],
     ) -> None:
         self.committers: dict[str, Committer] = {}  # By query ID.
-        self.admission = Admission(memory_limit_bytes)
+        self.admission = QueryAdmission(memory_limit_bytes)
         self._table = table
         self._machine = machine
         self._publisher = publisher
-        self._history = history
+        self._term_log = term_log
         self._tasks = tasks
         self._profile = profile
         self._on_change = on_change
@@ -178,7 +178,7 @@ class QueryRunner:
 
     async def _start_submission(self, submission: Submission, commit: Commit) -> None:
         async def commit_with_job(writes: Entries, response: Message | None = None) -> None:
-            await commit({**writes, **self._history.encode_record()}, response)
+            await commit({**writes, **self._term_log.encode_record()}, response)
 
         state = submission.query.state
         submission.query.state = replace(state, info=replace(state.info, status=Status.RUNNING))
@@ -212,7 +212,7 @@ class QueryRunner:
             definition.code,
             state.info.options,
             definition.metadata_by_dataset,
-            tag=self._history.create_job_tag(),
+            tag=self._term_log.create_job_tag(),
         )
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
         job.saved_at, query.job_times = saved_at, job.times
@@ -254,7 +254,7 @@ class QueryRunner:
     async def _run_job(self, committer: Committer) -> None:
         await committer.run()
         if committer.query.state.info.derived_byte_count:
-            self._history.add_checkpoint()
+            self._term_log.add_checkpoint()
         self._remove_job(committer)
         if not committer.query.status.is_final:
             self._tasks.spawn(self._run_job(self._add_job(committer.query)))

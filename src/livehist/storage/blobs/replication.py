@@ -130,7 +130,7 @@ class ReplicatedBlobStore:
         small_names = [name for name in names if sum_blob_bytes([name]) <= SMALL_BLOB_BYTES]
         return dict(zip(small_names, await map_bounded(self.get, small_names, MAX_READS_PER_OWNER), strict=True))
 
-    async def maintain(
+    async def repair_and_collect_blobs(
         self, fenced: FencedStore, list_referenced: Callable[[], set[str]], archived_names: Collection[str] = ()
     ) -> None:
         """Repair referenced blobs and delete the others, until the term ends.

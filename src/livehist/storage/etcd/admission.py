@@ -57,7 +57,7 @@ class Announcement(Struct, frozen=True):
         return self.state.phase is Phase.VOTER and not self.is_failing and (has_later_log or not self.is_copy)
 
 
-class Admission(enum.Enum):
+class MemberAdmission(enum.Enum):
     WAIT = enum.auto()
     BOOTSTRAP = enum.auto()
     START = enum.auto()
@@ -83,22 +83,22 @@ def may_have_quorum(local: Announcement, peers: Sequence[Announcement], peer_cou
     )
 
 
-def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> Admission:
+def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> MemberAdmission:
     """Decide from the announcements of those `peers`, out of `peer_count`, that are reachable."""
     state = local.state
     peer_phases = {peer.state.phase for peer in peers}
     has_all_peers = len(peers) == peer_count
     if any(peer.state.counters.get(state.name, 0) > state.counters.get(state.name, 0) for peer in peers):
-        return Admission.DISCARD
+        return MemberAdmission.DISCARD
     if state.phase is Phase.EMPTY:
         is_initial_member = any(state.disk_id in peer.state.initial_disk_ids for peer in peers)
         if is_initial_member or (has_all_peers and peer_phases <= {Phase.EMPTY}):
-            return Admission.BOOTSTRAP
+            return MemberAdmission.BOOTSTRAP
     if state.phase in (Phase.EMPTY, Phase.STALE):
-        return Admission.REJOIN if Phase.VOTER in peer_phases else Admission.WAIT
+        return MemberAdmission.REJOIN if Phase.VOTER in peer_phases else MemberAdmission.WAIT
     if local.is_copy:
         if not has_all_peers:
-            return Admission.WAIT
+            return MemberAdmission.WAIT
         # The copy with the earliest log starts last, so no quorum forms without the member that has every commit.
-        return Admission.DEFER if all(peer.supersedes(local) for peer in peers) else Admission.START
-    return Admission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else Admission.WAIT
+        return MemberAdmission.DEFER if all(peer.supersedes(local) for peer in peers) else MemberAdmission.START
+    return MemberAdmission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else MemberAdmission.WAIT

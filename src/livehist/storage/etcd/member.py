@@ -12,8 +12,8 @@ from pathlib import Path
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
 from livehist.storage.etcd.admission import (
-    Admission,
     Announcement,
+    MemberAdmission,
     Phase,
     decide_admission,
     may_have_quorum,
@@ -218,11 +218,14 @@ class EtcdMember:
             await self._state_file.update_state(phase=Phase.VOTER, counters=dict(counters))
         else:
             admission, peers = await self._wait_for_admission()
-            if admission is Admission.BOOTSTRAP:
+            if admission is MemberAdmission.BOOTSTRAP:
                 await self._record_bootstrap(peers)
-            if admission is Admission.DISCARD:
+            if admission is MemberAdmission.DISCARD:
                 await self._mark_stale(peer.state.counters for peer in peers)
-            if admission in (Admission.DISCARD, Admission.REJOIN) or await self._should_replace_corrupt_data():
+            if (
+                admission in (MemberAdmission.DISCARD, MemberAdmission.REJOIN)
+                or await self._should_replace_corrupt_data()
+            ):
                 cluster = await self._join_as_learner()
         state = self._state_file.state
         return self._configuration.build_arguments(
@@ -261,7 +264,7 @@ class EtcdMember:
             return True
         return False
 
-    async def _wait_for_admission(self) -> tuple[Admission, list[Announcement]]:
+    async def _wait_for_admission(self) -> tuple[MemberAdmission, list[Announcement]]:
         peer_names = {peer.name for peer in self._peers}
         async with receive_announcements(self._member, peer_names, self._server_context) as get_announcements:
             while not await asyncio.to_thread(self._can_write_file):  # etcd would exit, and be admitted again.
@@ -290,9 +293,9 @@ class EtcdMember:
                     (self._directory / CURRENT_DISK_FILE_NAME).unlink()
                     await self._state_file.update_state()
                 admission = decide_admission(self._build_announcement(), peers, len(self._peers))
-                if admission is Admission.DEFER:
+                if admission is MemberAdmission.DEFER:
                     await self._validate_disk(timeout=None)
-                elif admission is not Admission.WAIT:
+                elif admission is not MemberAdmission.WAIT:
                     return admission, peers
                 self._log_peers(get_announcements())
 

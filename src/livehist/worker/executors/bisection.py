@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from livehist.errors import OutputError
-from livehist.executor import failures
+from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.nodes.parts import MAX_PART_COUNT

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Protocol
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import WaitReason
+from livehist.model.job_events import WaitReason
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 if TYPE_CHECKING:

@@ -20,8 +20,8 @@ from pyroaring import BitMap
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
-from livehist.executor import failures
 from livehist.executor.protocol import FileRequest, ReadRemote, RunSpec, TemplateSettings
+from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url

@@ -10,7 +10,7 @@ from pyroaring import BitMap
 
 from livehist.executor.protocol import RunSpec
 from livehist.model.chunks import Chunk
-from livehist.model.control_messages import WaitReason
+from livehist.model.job_events import WaitReason
 from livehist.model.queries import Usage
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Reservation

@@ -7,8 +7,8 @@ import msgspec
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
-from livehist.executor import failures
 from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, MODULES_BY_LIBRARY, RunReport, RunSpec, TemplateSettings
+from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.urls import strip_credentials

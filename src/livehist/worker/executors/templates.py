@@ -16,9 +16,9 @@ from typing import NamedTuple
 import psutil
 from msgspec.structs import replace
 
+from livehist.analysis_state.environment import SCRATCH_VARIABLES, build_template_environment
 from livehist.errors import ProtocolError, RequirementsError, UnavailableError
 from livehist.executor import protocol
-from livehist.executor.environment import SCRATCH_VARIABLES, build_template_environment
 from livehist.executor.protocol import COFFEA_LIBRARIES
 from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command

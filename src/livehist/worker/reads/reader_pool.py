@@ -9,9 +9,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 
+from livehist.analysis_state.environment import build_template_environment
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import split_content
-from livehist.executor.environment import build_template_environment
 from livehist.executor.file_reader import CONFINEMENT_VARIABLE
 from livehist.executor.protocol import ReadReply
 from livehist.file_service.fork_client import ForkClient

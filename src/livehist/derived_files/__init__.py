@@ -1,0 +1,1 @@
+"""The tables and file formats of skims and friends."""

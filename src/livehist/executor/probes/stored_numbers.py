@@ -1,0 +1,185 @@
+"""Refusal of random numbers that the first call stores for later ones, such as the parameters of toys.
+
+A single process draws them once. Every chunk is a first call, and would draw its own.
+"""
+
+import functools
+import operator
+from collections.abc import Callable, Iterator, Mapping
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+from livehist.analysis_state.state_records import MappingRecord, Record, list_changed_keys
+from livehist.analysis_state.state_snapshot import StateSnapshot
+from livehist.executor.loader import AnalysisLoader
+from livehist.executor.probes.prefilled_state import ALL_ENTRIES, compute_leaf_digests, describe_entry
+from livehist.executor.splitting import discard_printed_text
+from livehist.model.chunks import Chunk
+from livehist.model.failures import AnalysisRefusedError
+from livehist.shipping.random_state import GENERATOR_TYPES
+from livehist.shipping.value_digests import compute_digest
+
+# The running maximum of random numbers survives the later calls of one probe with a probability of at most a half.
+_FIRST_SEED, _OTHER_SEED, *_FURTHER_SEEDS = (bytes([index]) * 16 for index in range(1, 17))
+_LATER_SEED = b"a later chunk..."
+_MAX_DEPTH, _MAX_ITEM_COUNT = 6, 64  # A deeper or larger dict is one value.
+
+# The index of a record, which loading the analysis again keeps, and the keys that lead from it to a value.
+_Path = tuple[Any, ...]
+RunRange = Callable[[int, int], Any]
+
+
+class _Entry(NamedTuple):
+    """`holder_length` counts as part of the value: a dict that gains keys is a memo of each chunk's numbers."""
+
+    value: Any
+    holder_length: int
+    set_value: Callable[[Any], object]
+    snapshot: StateSnapshot
+
+    def compute_digest(self) -> bytes:
+        return compute_digest([self.holder_length, self.value], (), GENERATOR_TYPES, known_objects=self.snapshot)
+
+
+def _write_item(record: Record, key: Any, value: Any) -> None:
+    record.write_contents(value if key is ALL_ENTRIES else record.read_contents() | {key: value})
+
+
+def _iter_entries(
+    path: _Path, value: Any, holder_length: int, set_value: Callable[[Any], object], snapshot: StateSnapshot
+) -> Iterator[tuple[_Path, _Entry]]:
+    """Split a new dict, or a new instance of the user's class, whose other items later calls may modify."""
+    items = value if isinstance(value, dict) else vars(value) if _is_user_instance(value, snapshot) else None
+    if not items or len(items) > _MAX_ITEM_COUNT or len(path) > _MAX_DEPTH or value in snapshot:
+        yield path, _Entry(value, holder_length, set_value, snapshot)
+        return
+    for key, item in list(items.items()):
+        set_item = functools.partial(operator.setitem, items, key)
+        yield from _iter_entries((*path, key), item, len(items), set_item, snapshot)
+
+
+def _is_user_instance(value: Any, snapshot: StateSnapshot) -> bool:
+    is_own_class = snapshot.has_saved(type(value)) or type(value) is SimpleNamespace
+    return is_own_class and not isinstance(value, type) and hasattr(value, "__dict__")
+
+
+def _is_kept(first: _Entry, later: _Entry, is_copy: bool) -> bool:
+    if is_copy:
+        return first.compute_digest() == later.compute_digest()
+    return first.value is later.value and first.holder_length == later.holder_length
+
+
+class _Probe:
+    """Calls on parts of `chunk`. The first is on the half in which the analysis draws numbers."""
+
+    def __init__(self, loader: AnalysisLoader, chunk: Chunk, run_range: RunRange) -> None:
+        self._loader, self._run_range = loader, run_range
+        middle = (chunk.start + chunk.stop) // 2
+        self._half, self._other_half = (chunk.start, middle), (middle, chunk.stop)
+        self._overlap = chunk.start + 1, chunk.stop
+        if not (self._run_first_call(_FIRST_SEED) and loader.has_drawn_numbers()):
+            self._half, self._other_half, self._overlap = self._other_half, self._half, (chunk.start, chunk.stop)
+
+    def find_stored_numbers(self) -> _Path | None:
+        """Return an entry that depends on the first call's seed, that later calls use, and that none modifies."""
+        if not (first := self._find_constants(_FIRST_SEED)):
+            return None
+        other = self._find_constants(_OTHER_SEED)
+        paths = [path for path in first if path in other and first[path][0] != other[path][0]]
+        repeated = self._find_constants(_FIRST_SEED) if paths else {}
+        paths = [path for path in paths if path in repeated and repeated[path][0] == first[path][0]]
+        if not paths or not self._affects_outputs({path: other[path][1] for path in paths}):
+            return None
+        for seed in _FURTHER_SEEDS:
+            if not (paths := list(filter(self._find_constants(seed).__contains__, paths))):
+                return None
+        return paths[0]
+
+    def _run_first_call(self, seed: bytes) -> dict[_Path, _Entry]:
+        self._loader.reset_state(seed)
+        self._run_range(*self._half)
+        return self._read_entries()
+
+    def _run_later_call(self, bounds: tuple[int, int]) -> Any:
+        self._loader.reset_streams(_LATER_SEED)
+        return self._run_range(*bounds)
+
+    def _find_constants(self, seed: bytes) -> dict[_Path, tuple[bytes, Any]]:
+        """Return the digest and value of each entry that a first call with `seed` stores, and later calls keep.
+
+        One that every call assigns is not hashed: it may hold the events, all of whose columns that would read.
+        """
+        entries = self._run_first_call(seed)
+        self._run_later_call(self._other_half)
+        digests = {
+            path: later.compute_digest()
+            for path, later in self._read_entries().items()
+            if path in entries and _is_kept(entries[path], later, is_copy=path[1] is ALL_ENTRIES)
+        }
+        if digests:
+            self._run_later_call(self._half)
+        return {
+            path: (digests[path], later.value)
+            for path, later in (self._read_entries() if digests else {}).items()
+            if path in digests and later.compute_digest() == digests[path]
+        }
+
+    def _affects_outputs(self, values: Mapping[_Path, Any]) -> bool:
+        """The other half may have no selected event. The same events would also find a memo by event number."""
+        has_names = all(isinstance(key, str) or key is ALL_ENTRIES for path in values for key in path[1:])
+        for bounds in (self._other_half, self._overlap) if has_names else (self._other_half,):
+            expected, repeated, probed = (self._compute_later_digests(bounds, items) for items in ({}, {}, values))
+            if any(repeated.get(path) == digest != probed.get(path) for path, digest in expected.items()):
+                return True
+        return False
+
+    def _compute_later_digests(self, bounds: tuple[int, int], values: Mapping[_Path, Any]) -> dict[Any, bytes]:
+        entries = self._run_first_call(_FIRST_SEED)
+        for path, value in values.items():
+            entries[path].set_value(value)
+        return compute_leaf_digests(self._run_later_call(bounds))
+
+    def _read_entries(self) -> dict[_Path, _Entry]:
+        snapshot, entries = self._loader.snapshot, dict[_Path, _Entry]()
+        changes = snapshot.read_changes()
+        for index, record in enumerate(snapshot.origins):
+            if record in changes:
+                is_mapping = isinstance(record, MappingRecord)
+                contents = changes[record] if is_mapping else {ALL_ENTRIES: changes[record]}
+                for key in list_changed_keys(record.saved, contents) if is_mapping else contents:
+                    set_value = functools.partial(_write_item, record, key)
+                    entries.update(_iter_entries((index, key), contents.get(key), len(contents), set_value, snapshot))
+        return entries
+
+
+class StoredNumberGuard:
+    def __init__(self, loader: AnalysisLoader) -> None:
+        self._loader = loader
+        self._checked_datasets: set[str] = set()
+
+    def check_numbers(self, chunk: Chunk, run_range: RunRange) -> bool:
+        """Check the call that has just ended. Return whether that took further calls, which modify its outputs.
+
+        `run_range` runs the analysis on a range of entries, and keeps its state.
+        """
+        loader = self._loader
+        if chunk.dataset in self._checked_datasets or not (
+            loader.list_changed_records() and loader.has_drawn_numbers()
+        ):
+            return False
+        self._checked_datasets.add(chunk.dataset)
+        try:
+            with discard_printed_text(), loader.input_guard.forget_refusals():
+                path = _Probe(loader, chunk, run_range).find_stored_numbers()
+        except MemoryError:
+            raise
+        except Exception:  # The analysis may require more events, or its initial state.
+            return True
+        if path is not None:
+            name = describe_entry(list(loader.snapshot.origins)[path[0]], path[1], loader.snapshot)
+            raise AnalysisRefusedError(
+                f"its first call stores random numbers in {name}, and later calls use them. Every chunk is a first "
+                "call, so each would get other numbers. Draw them in the constructor, at the top level or in a "
+                "functools.cache function."
+            )
+        return True

@@ -1,0 +1,70 @@
+"""A parent's part of the control protocol for one job: assignments, verdicts and flush orders."""
+
+from msgspec import Struct
+from pyroaring import BitMap
+
+from livehist.model.chunks import Chunk
+from livehist.model.queries import Job
+
+
+class Assignment(Struct, array_like=True):
+    """A grant or a packet. `servers` has the file service of each storage root that the child cannot read itself."""
+
+    chunks: list[Chunk]
+    servers: dict[str, str] = {}
+    is_cross_site: bool = False
+    is_speculative: bool = False
+    cost_factors: dict[str, float] = {}  # See `JobEvents`.
+
+
+class Estimate(Struct, frozen=True, array_like=True):
+    """The service time of one unit of a chunk's weight, and the time to transfer the bytes that it reads."""
+
+    seconds_per_weight: float
+    transfer_seconds_per_weight: float
+    is_measured: bool = False
+    partial_bytes: int = 0
+
+
+class Contribution(Struct, array_like=True):
+    """A worker's part in a reduce-scatter round: the outputs of its claimed `chunks`, in `shard_count` shards."""
+
+    round_id: str
+    chunks: BitMap
+    shard_count: int
+    max_shard_bytes: float
+
+
+class FlushOrder(Struct, frozen=True, array_like=True):
+    """What the leader of `term` orders a site to flush. It is repeated in every job directive.
+
+    When `epoch` increases, the site sends one batch with all its workers' outputs; when `sample` does, with those of a
+    few. While the job `is_draining`, no chunk waits to start, and the site flushes as soon as its own have ended.
+    """
+
+    term: int
+    epoch: int = 0
+    sample: int = 0
+    is_draining: bool = False
+
+
+class JobDirective(Struct, omit_defaults=True):
+    """A parent's instructions for one job.
+
+    The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
+    that it has not started. It may merge what `claimed` contains. A worker delivers what overlaps `requested`.
+    The parent has the outputs of `accepted`.
+    A worker keeps its `contribution` frozen until a job directive omits it.
+    """
+
+    job: Job | None = None
+    assignments: list[Assignment] = []
+    contribution: Contribution | None = None
+    claimed: BitMap | None = None
+    accepted: BitMap | None = None
+    revoked: BitMap | None = None
+    recalled: BitMap | None = None
+    requested: BitMap | None = None
+    flush_order: FlushOrder | None = None
+    estimate: Estimate | None = None
+    fits_column_cache: bool = False  # See `PlannedJob`. Valid only with `estimate`.

@@ -1,0 +1,82 @@
+"""The leader's schedule of epochs and samples."""
+
+from collections import defaultdict
+
+import pytest
+from pyroaring import BitMap
+
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.epochs import FlushSchedule
+from livehist.model.job_reports import Backlog, JobReport
+from livehist.model.queries import Usage
+from tests.unit.scheduling_fakes import build_job
+
+CHUNKS_BY_SITE = {"a": BitMap(range(10)), "b": BitMap(range(10, 20))}
+
+
+def start_schedule(result_bytes=20_000_000, queued_count=5, sampled_times=None):
+    """Each site has finished 4 chunks, and an epoch costs the workers of both 1 s in total."""
+    spec, plan = build_job("ab" * 10 + "a" * 100)
+    job = ClusterJob(spec, BitMap(range(20, 120)), Usage())
+    job.set_plan(plan)
+    for name, chunks in CHUNKS_BY_SITE.items():
+        backlog = Backlog(BitMap(list(chunks)[10 - queued_count :]))
+        job.ledger.reconcile(
+            name, JobReport(chunks[4:], chunks[:4], result_bytes, backlog=backlog, flush_seconds=0.5), 0
+        )
+    return job, FlushSchedule(job, 1, defaultdict(float) if sampled_times is None else sampled_times)
+
+
+def run_schedule(job, schedule, seconds, slot_count):
+    for tick in range(10 * seconds):
+        job.usage.slot_seconds += slot_count / 10
+        schedule.tick(1, tick / 10)
+    return [schedule.get_order(name) for name in CHUNKS_BY_SITE]
+
+
+@pytest.mark.parametrize(("slot_count", "expected_epoch"), [(100, 3), (0.5, 1), (0.1, 0)])
+def test_job_with_fewer_slots_has_fewer_epochs(slot_count, expected_epoch):
+    orders = run_schedule(*start_schedule(), 30, slot_count)
+    assert [(order.epoch, order.is_draining) for order in orders] == [(expected_epoch, False)] * 2
+
+
+def test_job_without_progress_has_an_epoch():
+    assert run_schedule(*start_schedule(), 10, slot_count=0)[0].epoch == 1
+
+
+@pytest.mark.parametrize(("seconds", "expected_epoch"), [(2, 0), (4, 1), (7, 1)])
+def test_straggler_of_a_draining_job_starts_an_epoch_after_a_growing_timeout(seconds, expected_epoch):
+    [order, _] = run_schedule(*start_schedule(queued_count=0), seconds, slot_count=0.1)
+    assert (order.epoch, order.is_draining) == (expected_epoch, True)
+
+
+@pytest.mark.parametrize(("result_bytes", "expected_count"), [(1000, 56), (22_000_000, 4), (300_000_000, 1.5)])
+def test_sites_supply_samples_in_turn(result_bytes, expected_count):
+    orders = run_schedule(*start_schedule(result_bytes), 28, slot_count=0.1)
+    assert [order.sample for order in orders] == pytest.approx([expected_count] * 2, rel=0.05, abs=0.5)
+
+
+def test_jobs_sample_different_sites():
+    sampled_times = defaultdict(float)
+    orders = [run_schedule(*start_schedule(sampled_times=sampled_times), 1, slot_count=100) for _ in range(2)]
+    assert [[order.sample for order in job_orders] for job_orders in orders] == [[1, 0], [0, 1]]
+
+
+@pytest.mark.parametrize(("finish_seconds", "expects_draining"), [(0.5, True), (1.0, False)])
+def test_job_drains_once_no_chunk_would_move_to_another_site(finish_seconds, expects_draining):
+    job, schedule = start_schedule()
+    job.finish_seconds, job.estimator.partial_bytes = finish_seconds, 20_000_000
+    orders = run_schedule(job, schedule, 5, slot_count=100)
+    assert [(order.epoch, order.is_draining) for order in orders] == [(0, expects_draining)] * 2
+
+
+def test_batches_beyond_the_budget_wait_for_the_commit_of_earlier_ones():
+    _, schedule = start_schedule(result_bytes=2_000_000_000, queued_count=0)
+    schedule.update_orders(now=0.0)
+    schedule.record_batch("a")
+    schedule.backlog_bytes = 2_000_000_000
+    schedule.update_orders(now=1.0)
+    assert [schedule.get_order(name).is_draining for name in "ab"] == [True, False]
+    schedule.backlog_bytes = 0
+    schedule.update_orders(now=2.0)
+    assert schedule.get_order("b").is_draining

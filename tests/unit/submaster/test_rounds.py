@@ -1,0 +1,247 @@
+"""Reduce-scatter rounds and flush orders, in the state machines of the sub-master and the worker."""
+
+import math
+from collections import Counter
+
+import pytest
+from pyroaring import BitMap
+
+from livehist.control.uplink import Uplink
+from livehist.model.capacity import Capacity
+from livehist.model.job_directives import Assignment, Contribution, FlushOrder, JobDirective
+from livehist.model.job_reports import JobReport
+from livehist.outputs.partial import Partial, merge_partials
+from livehist.submaster.machine import LogBatch, SubmasterMachine
+from livehist.submaster.rounds import PeerGroups, Round, build_trees, is_worthwhile, may_start
+from livehist.worker.output_machine import Deliver, OutputMachine
+from livehist.worker.output_server import _encode_shards
+from tests.unit.output_samples import create_partial
+from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job
+
+NAMES = "abcdef"
+
+
+class Site:
+    """Each worker stores `chunks_per_worker` chunks."""
+
+    def __init__(self, chunks_per_worker=1, chunk_seconds=10.0, partial_bytes=20_000_000):
+        self.machine = SubmasterMachine("site", "first", ["master"], Capacity("site", {}, {}), {})
+        self.packetizer = self.machine.packetizer
+        self.packetizer.lease_deadline = math.inf
+        self.receive_report = self.machine.receive_report
+        self.rounds, self.direct_names, self.workers = [], set(), {}
+        self.batches = []
+        self._partial_bytes = partial_bytes
+        self.workers = {name: FakeChild(self, name) for name in NAMES}
+        spec, plan = build_job(NAMES * chunks_per_worker)
+        job_directive = JobDirective(spec, [Assignment(plan.chunks)], estimate=build_estimate(chunk_seconds))
+        self.packetizer.apply_job_directive("job", job_directive, 0.0)
+        self.take_commands(0.0)
+        self.ledger = self.packetizer.jobs["job"].ledger
+        self._chunks = {
+            name: BitMap(item.index for item in plan.chunks if item.file.replicas == (name,)) for name in NAMES
+        }
+
+    def take_commands(self, now):
+        commands = self.machine.take_commands(now)
+        self.rounds += [command for command in commands if isinstance(command, Round)]
+        self.batches += [command.batch for command in commands if isinstance(command, LogBatch)]
+        for name, worker in self.workers.items():
+            if worker.receive_job_directive(commands, now).requested:
+                self.direct_names.add(name)
+        return commands
+
+    def report_progress(self, names, now, finished_count=1):
+        for name in names:
+            finished = self._chunks[name][:finished_count] if finished_count else BitMap()
+            working = self._chunks[name] - finished
+            job_report = JobReport(working, finished, self._partial_bytes * bool(finished), is_final=not working)
+            job_report.is_sending = name in self.direct_names
+            self.workers[name].send_report(job_report, now)
+
+    def order_flush(self, now, term=1, **fields):
+        self.packetizer.apply_flush_order("job", FlushOrder(term, **fields), now)
+        self.take_commands(now)
+
+    def tick(self, now):
+        self.machine.tick(now)
+        self.take_commands(now)
+
+    def list_members(self):
+        return ["".join(sorted(round_.chunks_by_member)) for round_ in self.rounds]
+
+    def finish_round(self, index, now):
+        coverage = BitMap().union(*self.rounds[index].chunks_by_member.values())
+        return self.machine.finish_round(self.rounds[index], Partial(coverage), now)
+
+
+@pytest.fixture
+def finished_site():
+    site = Site()
+    site.report_progress(NAMES, now=0.1)
+    site.order_flush(0.1, is_draining=True)
+    return site
+
+
+def test_round_is_accepted_once(finished_site):
+    assert (finished_site.list_members(), finished_site.direct_names) == ([NAMES], set())
+    assert [finished_site.finish_round(0, now=0.2) for _ in range(2)] == [True, False]
+    assert finished_site.ledger.received == finished_site.ledger.owned
+
+
+def test_lost_contribution_aborts_the_round_and_the_others_start_another(finished_site):
+    finished_site.report_progress("a", now=0.2, finished_count=0)
+    assert finished_site.list_members() == [NAMES, "bcdef"]
+    assert [finished_site.finish_round(index, now=0.3) for index in range(2)] == [False, True]
+
+
+def test_revoked_chunk_rejects_the_whole_round(finished_site):
+    finished_site.packetizer.remove_chunks("job", BitMap([0]))
+    assert not finished_site.finish_round(0, now=0.2)
+    assert not finished_site.ledger.received
+
+
+@pytest.mark.parametrize(("failed_names", "expected_members"), [("a", ["bcdef"]), (NAMES, [])])
+def test_unreachable_workers_deliver_directly_after_one_retry(finished_site, failed_names, expected_members):
+    for index in range(2):
+        finished_site.packetizer.abort_round(finished_site.rounds[index], set(failed_names), now=0.2)
+        finished_site.take_commands(0.2)
+    assert (finished_site.list_members()[2:], finished_site.direct_names) == (expected_members, set(failed_names))
+
+
+def test_worker_with_a_contested_claim_is_collected_after_the_verdict():
+    site = Site(chunks_per_worker=2)
+    site.report_progress(NAMES, now=0.1, finished_count=2)
+    job = site.packetizer.jobs["job"]
+    job.contested |= (contested := site.ledger.holders["a"].claimed[:1])
+    site.order_flush(0.1, is_draining=True)
+    assert (site.list_members(), site.direct_names) == (["bcdef"], set())
+    site.packetizer.confirm_claims(job, contested)
+    site.take_commands(0.2)
+    assert site.direct_names == {"a"}
+
+
+def test_idle_site_keeps_large_partials_until_the_job_drains():
+    site = Site()
+    site.report_progress(NAMES, now=0.1)
+    site.tick(0.5)
+    assert (site.rounds, site.direct_names) == ([], set())
+
+
+def test_straggler_delays_the_final_flush_but_not_an_epoch():
+    site = Site()
+    site.order_flush(0.0, is_draining=True)
+    site.report_progress("abcde", now=0.1)
+    assert not site.rounds
+    site.order_flush(0.5, epoch=1, is_draining=True)
+    site.report_progress("f", now=0.6)
+    assert (site.list_members(), site.direct_names) == (["abcde"], {"f"})
+
+
+def test_epoch_gives_one_batch_however_often_its_order_is_repeated():
+    site = Site(chunks_per_worker=3)
+    site.report_progress(NAMES, now=0.1)
+    site.order_flush(0.2, epoch=1)
+    site.report_progress(NAMES, now=0.3, finished_count=2)
+    assert site.finish_round(0, now=0.4)
+    site.order_flush(0.5, epoch=1)
+    assert (site.list_members(), [len(batch.coverage) for batch in site.batches]) == ([NAMES], [len(NAMES)])
+    site.order_flush(0.6, term=2, epoch=1)
+    assert site.list_members() == [NAMES, NAMES]
+
+
+def test_batch_is_sealed_at_its_deadline_without_a_late_partial():
+    site = Site(partial_bytes=1_000_000)
+    site.report_progress("ab", now=0.1)
+    site.order_flush(0.1, epoch=1)
+    assert site.machine.receive_partial("job", "a", Partial(site.ledger.holders["a"].claimed.copy()))
+    site.tick(0.5)
+    assert not site.batches
+    site.tick(4.0)
+    assert [batch.coverage for batch in site.batches] == [site.ledger.received]
+
+
+@pytest.mark.parametrize(("partial_bytes", "expected_count"), [(20_000_000, 1), (1_500_000, 2), (1000, 6)])
+def test_sample_takes_few_megabytes_or_one_partial(partial_bytes, expected_count):
+    site = Site(chunks_per_worker=2, partial_bytes=partial_bytes)
+    site.report_progress(NAMES, now=0.1)
+    site.order_flush(0.1, sample=1)
+    assert (site.rounds, len(site.direct_names)) == ([], expected_count)
+
+
+def test_few_megabytes_are_delivered_directly_without_an_order():
+    site = Site(partial_bytes=500_000)
+    site.report_progress(NAMES, now=0.1)
+    assert (site.rounds, site.direct_names) == ([], set(NAMES))
+
+
+def list_edges(tree):
+    return [edge for source in tree.sources for edge in [(tree.name, source), *list_edges(source)]]
+
+
+@pytest.mark.parametrize(("worker_count", "member_stride"), [(2, 1), (13, 1), (80, 1), (80, 17), (170, 1), (170, 3)])
+def test_every_tree_sums_each_member_once_and_workers_have_few_peers(worker_count, member_stride):
+    groups, names = PeerGroups(), [f"worker{index:03}" for index in range(worker_count)]
+    for name in names:
+        groups.add_worker(name)
+    members = names[::member_stride]
+    trees = build_trees([dict.fromkeys(group, "") for group in groups.list_groups()], dict.fromkeys(members, 10**7))
+    for tree in trees:
+        assert sorted(source.name for _, source in list_edges(tree) if not source.sources) == members
+    connections = {(name, source.name) for tree in trees for name, source in list_edges(tree)}
+    assert max(Counter(name for name, _ in connections).values()) <= 3 * math.sqrt(worker_count)
+
+
+@pytest.mark.parametrize(("sizes", "expected"), [([10**8] * 2, False), ([10**8] * 3, True), ([10**7] * 3, False)])
+def test_few_or_small_partials_need_no_round(sizes, expected):
+    assert is_worthwhile(sizes) == expected
+
+
+@pytest.mark.parametrize(("member_count", "expected"), [(80, False), (5, True)])
+def test_third_round_waits_unless_it_is_much_smaller(member_count, expected):
+    running = Round("", "job", dict.fromkeys(map(str, range(80))), [], 10**7)
+    assert may_start([10**7] * member_count, [running, running]) == expected
+
+
+def test_exclusion_grows_with_consecutive_failures():
+    groups = PeerGroups()
+    groups.add_worker("a")
+    for _ in range(2):
+        groups.record_failure("a", now=0)
+    assert (groups.is_excluded("a", now=5), groups.is_excluded("a", now=20)) == (True, False)
+    groups.record_failure("a", now=20)
+    assert groups.is_excluded("a", now=40)
+
+
+@pytest.mark.parametrize(("accepted", "expected_total"), [(None, 11), (BitMap([0]), 10)], ids=["aborted", "accepted"])
+def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expected_total):
+    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    for rank, value in enumerate([1, 10]):
+        machine.add_partial("job", create_partial(value, rank))
+    contribution = Contribution("round", BitMap([0]), 4, math.inf)
+    machine.apply_job_directive("job", JobDirective(contribution=contribution, claimed=BitMap([0, 1])), True)
+    [split] = machine.take_commands("site")
+    assert split.merge.coverage == BitMap([0])
+    machine.apply_job_directive("job", JobDirective(accepted=accepted, requested=BitMap([1])), False)
+    machine.finish_merge(split.merge, merge_partials(split.merge.partials))
+    [delivery] = machine.take_commands("site")
+    assert isinstance(delivery, Deliver)
+    assert merge_partials(delivery.merge.partials).outputs.to_user() == expected_total
+
+
+def test_worker_discards_an_unclaimed_partial_that_is_only_partly_accepted():
+    """Chunk 0 was accepted from the worker's previous incarnation, so chunk 1 must be assigned again."""
+    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    machine.add_partial("job", merge_partials([create_partial(1, 0), create_partial(10, 1)]))
+    machine.add_partial("job", create_partial(100, 2))
+    machine.apply_job_directive(
+        "job", JobDirective(accepted=BitMap([0]), claimed=BitMap([1]), requested=BitMap([1])), False
+    )
+    assert machine.is_report_due
+    assert machine.build_job_reports({})["job"].finished == BitMap([2])
+
+
+def test_worker_offers_no_shards_of_a_list_that_one_peer_could_not_receive():
+    partial = create_partial(list(range(10_000)), 0)
+    shard_counts = [len(_encode_shards(partial, Contribution("", partial.coverage, 4, size))) for size in (1e4, 1e6)]
+    assert shard_counts == [0, 4]
