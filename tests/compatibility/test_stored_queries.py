@@ -1,4 +1,4 @@
-"""What releases 2d79583, 0b0f531 and 188a457 stored on SQLite and etcd, as `create_query_archive.py` archived it."""
+"""What each release stored on SQLite and etcd, as `create_query_archive.py` archived it."""
 
 import fcntl
 import functools
@@ -19,7 +19,7 @@ from tests.package_index import write_wheel
 EVENT_COUNT = 200
 
 
-@pytest.fixture(scope="module", params=["2d79583", "0b0f531", "188a457"])
+@pytest.fixture(scope="module", params=["2d79583", "0b0f531", "188a457", "94c0d2c"])
 def release(request):
     return request.param
 
@@ -109,7 +109,7 @@ def test_stored_skims_keep_their_access_and_a_resumed_one_is_private(
     if "stopped_skim_id" not in expected:
         pytest.skip("this archive has no derived data")
     other_client, values = cluster.connect("user_b"), read_column(client, "dy")
-    is_public = release != "188a457"
+    is_public = release in ("2d79583", "0b0f531")
     reader = other_client if is_public else client
     assert read_column(reader, "skim") == values
     assert read_rows(reader.download_dataset("skim", tmp_path)).x.tolist() == values
