@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 from pyroaring import BitMap
 
-from livehist.catalog.catalog import DATASET_PREFIX
+from livehist.catalog.names import DATASET_PREFIX
 from livehist.control.parent import LEASE_SECONDS
 from livehist.master.queries.records import (
     ARCHIVE_PREFIX,

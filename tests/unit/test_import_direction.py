@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src/livehist"
 
@@ -29,20 +31,35 @@ def iter_imported_names(parent):
             yield from iter_imported_names(node)
 
 
-def test_packages_import_only_from_rows_above_their_own():
-    imports_by_package = {}
-    for path in set(SOURCE_DIRECTORY.rglob("*.py")) - set(SOURCE_DIRECTORY.glob("__*__.py")):
-        package = path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts[0]
-        imported_names = iter_imported_names(ast.parse(path.read_text()))
-        names = {name.split(".")[1] for name in imported_names if name.startswith("livehist.")}
-        imports_by_package.setdefault(package, set()).update(names - {package})
+@pytest.fixture(scope="module")
+def imports_by_module():
+    """The modules that each module imports. Names are tuples of their components below `livehist`."""
+    paths = set(SOURCE_DIRECTORY.rglob("*.py")) - set(SOURCE_DIRECTORY.glob("__*__.py"))
+    path_by_module = {path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts: path for path in paths}
+    imports = {module: set() for module in path_by_module}
+    for module, path in path_by_module.items():
+        for name in iter_imported_names(ast.parse(path.read_text())):
+            top_level, *parts = name.split(".")
+            if top_level == "livehist":
+                candidates = {tuple(parts), tuple(parts[:-1]), (*parts, "__init__")}
+                imports[module] |= candidates & path_by_module.keys()
+    return imports
+
+
+def get_package(module):
+    """A migration has the layer of the package whose format it reads."""
+    return module[1] if module[0] == "migrations" and module[1] != "__init__" else module[0]
+
+
+def test_packages_import_only_from_rows_above_their_own(imports_by_module):
     row_by_package = read_row_by_package()
-    assert imports_by_package.keys() == row_by_package.keys()
+    assert set(map(get_package, imports_by_module)) == row_by_package.keys()
     upward_imports = {
-        (package, name)
-        for package, names in imports_by_package.items()
-        for name in names
-        if row_by_package[name] >= row_by_package[package]
+        (module, imported)
+        for module, imports in imports_by_module.items()
+        for imported in imports
+        if get_package(imported) != get_package(module)
+        and row_by_package[get_package(imported)] >= row_by_package[get_package(module)]
     }
     assert upward_imports == set()
 

@@ -7,7 +7,9 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from livehist.catalog import catalog
+from livehist.catalog.names import ADMIN_USER
+from livehist.catalog.service import REQUEST_TYPES as CATALOG_REQUEST_TYPES
+from livehist.catalog.service import CatalogService
 from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.derived.downloads import DownloadService
@@ -46,7 +48,7 @@ class ClientService:
         drains: Drains,
         requests: RequestLog,
         tokens: TokenTable,
-        datasets: catalog.Catalog,
+        catalog: CatalogService,
         table: QueryTable,
         runner: QueryRunner,
         machine: MasterMachine,
@@ -58,7 +60,7 @@ class ClientService:
         self._drains = drains
         self._requests = requests
         self._tokens = tokens
-        self._catalog = datasets
+        self._catalog = catalog
         self._table = table
         self._runner = runner
         self._machine = machine
@@ -80,7 +82,7 @@ class ClientService:
             listing = (await self._catalog.handle_request(request)).message
             assert isinstance(listing, messages.Datasets)
             return Reply(page_datasets(listing, request.message))
-        if isinstance(request.message, catalog.REQUEST_TYPES):
+        if isinstance(request.message, CATALOG_REQUEST_TYPES):
             return await self._catalog.handle_request(request)
         match message := request.message:
             case messages.Submit():
@@ -114,12 +116,12 @@ class ClientService:
             case messages.GetClusterStatus():
                 return Reply(self._describe_cluster(user))
             case messages.GetClusterUsage():
-                users = self._table.list_users() | self._tokens.list_users() if user == catalog.ADMIN_USER else {user}
+                users = self._table.list_users() | self._tokens.list_users() if user == ADMIN_USER else {user}
                 return Reply(messages.ClusterUsage(list(map(self._table.measure_usage, sorted(users)))))
             case messages.GetRequestSequence():
                 return Reply(messages.RequestSequence(self._requests.min_sequence))
             case messages.DrainNode(name):
-                if user != catalog.ADMIN_USER:
+                if user != ADMIN_USER:
                     raise AuthenticationError("only the administrator may drain a node")
                 return Reply(messages.DrainProgress(await self._drains.drain_node(name)))
             case messages.Mutation():
@@ -149,7 +151,7 @@ class ClientService:
             case messages.DeleteQuery(query_id):
                 await self._table.delete_query(await get_own_query(query_id), commit)
             case messages.DeleteOldQueries(age_seconds, owner, client_cutoff):
-                if user != catalog.ADMIN_USER and owner not in (None, user):
+                if user != ADMIN_USER and owner not in (None, user):
                     raise AuthenticationError("only the administrator may delete another user's queries")
                 cutoff = time.time() - age_seconds
                 cutoff = cutoff if client_cutoff is None else min(cutoff, client_cutoff)
@@ -218,7 +220,7 @@ class ClientService:
 
 def _redact_info(info: QueryInfo, user: str) -> QueryInfo:
     """Keep only the owner and the progress of a query that `user` may not read."""
-    return info if user in (info.user, catalog.ADMIN_USER, *info.shared_with) else _summarize_info(info, name="")
+    return info if user in (info.user, ADMIN_USER, *info.shared_with) else _summarize_info(info, name="")
 
 
 def _summarize_info(info: QueryInfo, name: str) -> QueryInfo:

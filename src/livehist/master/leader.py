@@ -7,9 +7,11 @@ import math
 from pyroaring import BitMap
 
 from livehist import metrics
-from livehist.catalog import catalog
 from livehist.catalog.background_scans import run_background_scans
+from livehist.catalog.catalog import Catalog
+from livehist.catalog.cluster_scan import SiteLocation
 from livehist.catalog.friends import list_with_friends
+from livehist.catalog.service import CatalogService
 from livehist.control.commands import Send
 from livehist.control.relay import answer_delivery
 from livehist.control.ticker import call_periodically
@@ -71,7 +73,8 @@ class Leader:
         self._requests = RequestLog(store)
         self.tasks = TaskSet()
         self.tokens = TokenTable(store, settings.admin_token)
-        self.catalog = catalog.Catalog(store, self._requests, blobs, network, self._locate_sites)
+        self.catalog = Catalog(store, blobs, network, self._locate_sites)
+        self.catalog_service = CatalogService(self.catalog, store.term, self._requests, blobs)
         self.records_loaded = asyncio.Event()
         self.is_loaded = False
         self._settings = settings
@@ -105,7 +108,7 @@ class Leader:
             Drains(settings.name, network, blobs, self._workers, self.tasks),
             self._requests,
             self.tokens,
-            self.catalog,
+            self.catalog_service,
             self._table,
             self._runner,
             self._machine,
@@ -296,8 +299,8 @@ class Leader:
                 await self._table.archive_queries()
             await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, retention_seconds / 2))
 
-    def _locate_sites(self) -> dict[str, catalog.SiteLocation | None]:
-        locations: dict[str, catalog.SiteLocation | None] = dict.fromkeys(self._settings.site_names)
+    def _locate_sites(self) -> dict[str, SiteLocation | None]:
+        locations: dict[str, SiteLocation | None] = dict.fromkeys(self._settings.site_names)
         for name, site in self._machine.children.items():
-            locations[name] = catalog.SiteLocation(site.report.address, list(site.capacity.servers_by_root))
+            locations[name] = SiteLocation(site.report.address, list(site.capacity.servers_by_root))
         return locations

@@ -5,7 +5,7 @@ import hmac
 
 from msgspec import Struct
 
-from livehist.catalog.catalog import ADMIN_USER
+from livehist.catalog.names import ADMIN_USER
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.metadata.fenced import FencedStore

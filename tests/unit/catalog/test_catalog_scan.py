@@ -8,7 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from livehist.catalog import catalog as catalog_module
-from livehist.catalog.catalog import Catalog, SiteLocation
+from livehist.catalog.catalog import Catalog
+from livehist.catalog.cluster_scan import SiteLocation
+from livehist.catalog.service import CatalogService
 from livehist.catalog.site_scan import handle_site_request
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import (
@@ -67,13 +69,14 @@ class SimulatedCluster:
         self.blobs = ReplicatedBlobStore(self.blob_store, self, "master", ["master"], store.term)
         requests = request_log.RequestLog(store)
         await requests.load()
-        self.catalog = Catalog(store, requests, self.blobs, self, self.get_sites)
+        self.catalog = Catalog(store, self.blobs, self, self.get_sites)
+        self.service = CatalogService(self.catalog, store.term, requests, self.blobs)
         await self.catalog.load()
 
     async def send_request(self, message):
         payload = encode([FilePattern("dy/*.root", "Events")])
         while True:
-            answer = (await self.catalog.handle_request(Request(message, payload, "admin"))).message
+            answer = (await self.service.handle_request(Request(message, payload, "admin"))).message
             if not isinstance(answer, ScanProgress):
                 return answer
             message = AwaitScan(answer.scan_id)
@@ -322,7 +325,7 @@ async def test_entry_of_format_1_loses_the_credentials_in_its_names():
     assert (info.owner, info.metadata) == ("owner", {"year": 2018})
     expected = replace(file, name="https://host.invalid/a.root")
     assert (await cluster.catalog.get_manifest(info.manifest_blob)).files == [expected]
-    reply = await cluster.catalog.handle_request(Request(GetManifest(info.manifest_blob), b"", "other"))
+    reply = await cluster.service.handle_request(Request(GetManifest(info.manifest_blob), b"", "other"))
     assert b"SECRET" not in b"".join(reply.payload)
 
 

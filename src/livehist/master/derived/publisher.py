@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from livehist.catalog.catalog import Catalog, CatalogEntry
+from livehist.catalog.catalog import Catalog
 from livehist.catalog.derived import check_trees, group_targets
 from livehist.catalog.empty_inputs import (
     SkippedInputs,
@@ -18,6 +18,7 @@ from livehist.catalog.empty_inputs import (
     describe_stale_dataset,
     list_empty_inputs,
 )
+from livehist.catalog.names import CatalogEntry
 from livehist.catalog.sibling_skims import Siblings
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob

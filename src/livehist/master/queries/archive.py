@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 import zstandard
 from msgspec.structs import replace
 
-from livehist.catalog.catalog import ADMIN_USER
+from livehist.catalog.names import ADMIN_USER
 from livehist.errors import UnavailableError
 from livehist.master.queries.archived_blobs import ArchivedBlobNames
 from livehist.master.queries.records import (

@@ -6,7 +6,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.catalog.catalog import ADMIN_USER
+from livehist.catalog.names import ADMIN_USER
 from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo

@@ -16,8 +16,9 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from livehist.catalog.catalog import ADMIN_USER, Catalog
+from livehist.catalog.catalog import Catalog
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS
+from livehist.catalog.names import ADMIN_USER
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.derived.inputs import InputResolver
 from livehist.master.queries.archive import QueryArchive

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
+from livehist.migrations.outputs import mark_unmeasured_histograms, migrate_moments, migrate_version_1
 from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
@@ -26,7 +27,6 @@ from livehist.outputs.arrays.segmented import (
     release_sparse_payloads,
 )
 from livehist.outputs.encoding.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
-from livehist.outputs.encoding.migration import mark_unmeasured_histograms, migrate_moments, migrate_version_1
 from livehist.outputs.encoding.plain import decode_integer, encode_integer
 from livehist.outputs.encoding.sections import SectionReader, compute_padded_size, pad_sections
 from livehist.outputs.kernels.calls import join_buffers
