@@ -70,7 +70,7 @@ def _fill_nulls(name: str, layout: ak.contents.Content) -> ak.contents.Content:
     return layout.copy(content=_fill_nulls(name, layout.content)) if layout.is_list else layout
 
 
-def _build_lazy_form(form: dict[str, Any], path: str) -> dict[str, Any]:
+def _build_lazy_form(form: dict[str, Any], path: str, title: str) -> dict[str, Any]:
     """Return coffea's form for the branch `path`. `_lazify_form` refuses most option types, so it gets lists."""
 
     def replace_option(node: dict[str, Any]) -> dict[str, Any]:
@@ -82,7 +82,7 @@ def _build_lazy_form(form: dict[str, Any], path: str) -> dict[str, Any]:
             return node
         return node | {"class": "IndexedOptionArray", "index": "i64", "form_key": node["form_key"] + quote(",!index")}
 
-    form = _lazify_form(json.loads(json.dumps(form), object_hook=replace_option), f"{path},!load", docstr="")
+    form = _lazify_form(json.loads(json.dumps(form), object_hook=replace_option), f"{path},!load", docstr=title)
     return dict(json.loads(json.dumps(form), object_hook=restore_option))
 
 
@@ -94,12 +94,12 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
             with suppress(CannotBeNanoEvents):
                 form = json.loads(branch.form)
                 form = _remove_option_types(form) if columns.is_parquet_branch(branch.name) else form
-                forms[branch.path] = _build_lazy_form(form, branch.path)
+                forms[branch.path] = _build_lazy_form(form, branch.path, branch.title)
     return {
         "class": "RecordArray",
         "contents": list(forms.values()),
         "fields": list(forms),
-        "parameters": {"__doc__": "", "metadata": {}},
+        "parameters": {"__doc__": columns.index.title or "", "metadata": {}},
         "form_key": None,
     }
 
@@ -193,7 +193,8 @@ def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMap
 
 
 @cachetools.cached(
-    cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT), key=lambda columns, schema_class: (columns.schema_key, schema_class)
+    cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT),
+    key=lambda columns, schema_class: (columns.schema_key, columns.index.title, schema_class),
 )
 def _apply_shared_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema | None:
     """Return None if the schema needs the metadata, which differs between chunks."""

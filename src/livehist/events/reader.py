@@ -34,8 +34,8 @@ def warm_up() -> None:
 class EventReader:
     """Reads the chunks of one executor. It predicts that a chunk needs the branches that the last few chunks used."""
 
-    def __init__(self) -> None:
-        self._cache = FileCache()
+    def __init__(self, requires_titles: bool = False) -> None:
+        self._cache = FileCache(requires_titles)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._readaheads: dict[Hashable, tuple[FileIndex, list[BlockRange]]] = {}
 
@@ -61,6 +61,7 @@ class EventReader:
         readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
         start_time = time.perf_counter()
         index, requested_ranges = readahead or (self._cache.load_index(source, file), [])
+        index = self._cache.add_titles(source, file, index)
         if any(part.file.alignment is None for part in file.friends):
             index = self._cache.upgrade_index(source, file, index)
         prediction = ColumnPrediction(self.predict_names(), start, stop)

@@ -120,7 +120,7 @@ class Executor:
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
         self._collected_at = 0.0
-        self._reader = EventReader()
+        self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)
         self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
 
     def serve_runs(self, channel: BlockingChannel) -> None:

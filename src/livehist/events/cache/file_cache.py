@@ -35,7 +35,10 @@ def _parse_index(source: Source, file: FileRecord) -> FileIndex:
 
 
 class FileCache:
-    def __init__(self) -> None:
+    """With `requires_titles`, it parses the metadata of each file whose stored index has no titles."""
+
+    def __init__(self, requires_titles: bool = False) -> None:
+        self._requires_titles = requires_titles
         self._indexes: LruCache[FileIndex] = LruCache(INDEX_CACHE_BYTES)
         self._trees: LruCache[tuple[SourceFile, ParsedTree]] = LruCache(MAX_PARSED_TREE_COUNT)
         self._tree_lock = threading.Lock()
@@ -70,7 +73,16 @@ class FileCache:
             if isinstance(source, FileSource):
                 index = source.write_index(index)
             self._indexes.put(get_file_key(file), index, len(encode_record(index)))
-        return self.upgrade_index(source, file, index) if index.is_parquet else index
+        return self.add_titles(source, file, self.upgrade_index(source, file, index) if index.is_parquet else index)
+
+    def add_titles(self, source: Source, file: FileRecord, index: FileIndex) -> FileIndex:
+        if self._requires_titles and index.title is None:
+            new = _parse_index(source, file)
+            index = replace(
+                index, title=new.title, schema_key=new.schema_key, compressed_branches=new.compressed_branches
+            )
+            self._indexes.put(get_file_key(file), index, len(encode_record(index)))
+        return index
 
     def upgrade_index(self, source: Source, file: FileRecord, index: FileIndex) -> FileIndex:
         """Give an older `index` its `entry_order` and the current types of Parquet decimals. It keeps its checksums."""

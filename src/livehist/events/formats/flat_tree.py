@@ -74,6 +74,7 @@ class FlatBranch(NamedTuple):
     name: str
     dtype: str
     counter: str | None
+    title: str
     offsets: bytes
     sizes: bytes
     stops: bytes
@@ -103,6 +104,7 @@ class _BranchHeader(NamedTuple):
     name: str
     dtype: str
     counter: str | None
+    title: str
     leaf_class: bytes
     leaf_offset: int
     size: int
@@ -206,7 +208,7 @@ def _parse_header(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranc
     _check_layout(reader.enter_pointer() == b"TBranch")
     object_start = reader.position
     reader.enter_object(_BRANCH_START)
-    name, _ = reader.read_string(), reader.read_string()
+    name, title = reader.read_string(), reader.read_string()
     fields_start = reader.position
     reader.read_fields(_BRANCH_FIELDS)
     leaf_start, leaf_class = reader.position, reader.enter_pointer()
@@ -221,14 +223,14 @@ def _parse_header(reader: _RecordReader, branch_by_leaf_tag: dict[int, FlatBranc
     )
     reader.position = start
     constants = _select_constants(layout.unpack_from(reader.record, start))
-    return _BranchHeader(name, dtype, counter, leaf_class, leaf_start - start, end - start, layout, constants)
+    return _BranchHeader(name, dtype, counter, title, leaf_class, leaf_start - start, end - start, layout, constants)
 
 
 def _read_branch(
     reader: _RecordReader, header: _BranchHeader, branch_by_leaf_tag: dict[int, FlatBranch], tree_entry_count: int
 ) -> bool:
     """Add the branch at the position of `reader` to `branch_by_leaf_tag`. Return False if it lacks `header`."""
-    name, dtype, counter_name, leaf_class, leaf_offset, size, layout, constants = header
+    name, dtype, counter_name, title, leaf_class, leaf_offset, size, layout, constants = header
     start, record, class_by_tag = reader.position, reader.record, reader.class_by_tag
     if start + size > len(record) or _select_constants(fields := layout.unpack_from(record, start)) != constants:
         return False
@@ -253,7 +255,7 @@ def _read_branch(
     )
     reader.position = end
     branch_by_leaf_tag[start + leaf_offset + reader.tag_offset] = FlatBranch(
-        name, dtype, counter_name, offsets, sizes, boundaries[8:]
+        name, dtype, counter_name, title, offsets, sizes, boundaries[8:]
     )
     return True
 

@@ -174,11 +174,13 @@ class ParquetTable:
                 with translate_type_errors("awkward"):
                     table = pyarrow.table([pyarrow.nulls(0, field.type)], schema=pyarrow.schema([field]))
                     form = _convert_column(table, name).layout.form.to_json()
-                builder.branches.append(Branch(name, name, form, library_streams=tuple(streams_by_name.get(name, ()))))
+                title = (field.metadata or {}).get(b"title", name.encode()).decode(errors="replace")
+                streams = tuple(streams_by_name.get(name, ()))
+                builder.branches.append(Branch(name, name, form, library_streams=streams, title=title))
             except UnsupportedTypeError as error:
                 refusal = f"has the unsupported type {field.type}: {error}"
                 builder.branches.append(Branch(name, name, UNKNOWN_FORM, refusal=refusal))
-        builder.cluster_boundaries = self._boundaries
+        builder.cluster_boundaries, builder.title = self._boundaries, "parquetfile"  # As in coffea.
 
     def read_clusters(self, path: str, start: int, stop: int) -> CopyEntries:
         first_group = bisect.bisect_right(self._boundaries, start) - 1

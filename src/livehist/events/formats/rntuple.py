@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import awkward as ak
+from msgspec.structs import replace
 
 from livehist.events.backends.interface import ByteRange, ReadRanges
 from livehist.events.formats.interface import CopyEntries, SourceFile
@@ -50,17 +51,18 @@ class ParsedRNTuple:
     def fill_index(self, builder: IndexBuilder) -> None:
         entry_counts = (cluster.num_entries for cluster in self._ntuple.cluster_summaries)
         builder.cluster_boundaries = list(itertools.accumulate(entry_counts, initial=0))
+        builder.title = self._ntuple.description
         for name, field in self._field_by_name.items():
             try:
                 form = field.to_akform()[0].content(name)
             except NotImplementedError:
                 form = ak.forms.EmptyForm()
-            builder.branches.append(self._describe_field(name, form, builder))
+            builder.branches.append(replace(self._describe_field(name, form, builder), title=field.description))
         # Collection sizes are differences of offsets, which need the element counts of one of the collection's lists.
         builder.branches = [
             branch
             if branch.offsets is None or branch.offsets.id in builder.cluster_offsets
-            else Branch(branch.name, branch.path, branch.form)
+            else Branch(branch.name, branch.path, branch.form, title=branch.title)
             for branch in builder.branches
         ]
 

@@ -75,10 +75,12 @@ def _find_cluster_boundaries(entry_count: int, stops_by_branch: Iterable[list[in
 
 def _index_flat_tree(tree: FlatTree, builder: IndexBuilder) -> None:
     first_id = builder.add_streams(tree.block_table, (branch.basket_count for branch in tree.branches))
-    for stream_id, (name, dtype, counter, *_) in enumerate(tree.branches, first_id):
+    for stream_id, (name, dtype, counter, title, *_) in enumerate(tree.branches, first_id):
         form = _encode_numeric_form(dtype, (), counter is not None)
         layout = Layout.BASKET_FLAT if counter is None else Layout.BASKET_LIST
-        builder.branches.append(Branch(name, name, form, layout, Stream(stream_id, dtype), counter=counter))
+        builder.branches.append(
+            Branch(name, name, form, layout, Stream(stream_id, dtype), counter=counter, title=title)
+        )
     builder.cluster_boundaries = _find_cluster_boundaries(tree.entry_count, tree.list_distinct_stops())
 
 
@@ -126,7 +128,8 @@ class _TreeIndexer:
 
     def _get_branch(self, path: str) -> Branch:
         if path not in self._described:
-            self._described[path] = unknown = Branch(self._name_by_path[path], path, UNKNOWN_FORM)
+            title = str(self._branch_by_path[path].title)
+            self._described[path] = unknown = Branch(self._name_by_path[path], path, UNKNOWN_FORM, title=title)
             try:
                 with translate_type_errors("uproot"):
                     self._described[path] = self._describe_branch(unknown, self._branch_by_path[path])
@@ -161,7 +164,7 @@ class _TreeIndexer:
             described = replace(base, form=form, layout=Layout.BASKET_OBJECTS, values=values)
         entry_count = max((stop for _, _, stop in self._baskets[base.path]), default=0)
         if entry_count < self._entry_count:  # ROOT does not record at which entry a branch was added.
-            return Branch(base.name, base.path, described.form, missing_entry_count=self._entry_count - entry_count)
+            return replace(base, form=described.form, missing_entry_count=self._entry_count - entry_count)
         return described
 
     def _describe_split_object(self, base: Branch, branch: Any) -> Branch:
@@ -243,6 +246,7 @@ class ParsedTTree:
         flat_tree = parse_flat_tree(record, self._key.fKeylen)
         index_expressions = () if flat_tree else read_relations(self._tree).index_expressions
         builder.entry_order = EntryOrder(index_expressions, is_reshuffled(record))
+        builder.title = self._key.fTitle
         if flat_tree:
             _index_flat_tree(flat_tree, builder)
             builder.branches = apply_validity_masks(builder.branches, self._key)

@@ -44,6 +44,8 @@ def apply_validity_masks(branches: list[Branch], tree_key: Any) -> list[Branch]:
             form = ak.forms.ByteMaskedForm("i8", parse_form(branch.form), True).to_json()
             members = ("values", stored.name), ("mask", mask_name)
             result.append(stored)
-            branch = Branch(branch.name, branch.path, form, Layout.MASKED, members=members, mask_bit=bit)
+            branch = Branch(
+                branch.name, branch.path, form, Layout.MASKED, members=members, mask_bit=bit, title=branch.title
+            )
         result.append(branch)
     return result

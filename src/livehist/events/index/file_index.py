@@ -82,6 +82,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     type_revision: int = 0
     # The fields of NanoEvents that a derived file omits, each with another column and whether it is that one's copy.
     omitted_columns: dict[str, tuple[str, bool]] = {}
+    title: str | None = None  # Of the tree. None in an older stored index, whose branches have no titles either.
 
     def __post_init__(self) -> None:
         if self.type_revision < TYPE_REVISION and self.get_schema().has_revised_types:
@@ -185,6 +186,7 @@ def _decode_names(branch: Branch) -> Branch:
         counter=branch.counter and _decode_latin1(branch.counter),
         members=tuple((_decode_latin1(field), _decode_latin1(name)) for field, name in branch.members),
         refusal=refusal,
+        title=_decode_latin1(branch.title),
     )
 
 
@@ -195,6 +197,7 @@ class IndexBuilder:
         self.cluster_offsets: dict[int, list[int]] = {}
         self.metadata_stream: Stream | None = None
         self.entry_order = EntryOrder()
+        self.title = ""
         self._tables: list[memoryview] = []
         self._first_rows = [0]
         self._embedded_baskets = bytearray()
@@ -240,6 +243,7 @@ class IndexBuilder:
             metadata_stream=self.metadata_stream,
             entry_order=self.entry_order,
             type_revision=TYPE_REVISION,
+            title=_decode_latin1(self.title),
         )
 
 

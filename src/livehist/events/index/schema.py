@@ -81,7 +81,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     dimensions of each value. `counter` names the branch that holds the list sizes, and `header_size` is the number
     of bytes before each list (10 for a `std::vector`). `members` has the (field, branch name) of each member of a
     split object. `refusal` is a predicate that says why the branch cannot be read.
-    Unless `is_listed`, the branch is not in `events.fields`.
+    Unless `is_listed`, the branch is not in `events.fields`. NanoEvents have `title` as the field's `__doc__`.
     """
 
     name: str
@@ -102,6 +102,7 @@ class Branch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     missing_entry_count: int = 0  # How many entries fewer than its tree the branch has.
     library_streams: tuple[Stream, ...] = ()  # The blocks that the library will read for an `UNINDEXED` branch.
     mask_bit: int = 0
+    title: str = ""
 
 
 class Schema:
