@@ -15,6 +15,7 @@ from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Envelope, Failure, Stripe, Trailer
 from livehist.transport.interface import OutgoingMessage, Response
+from livehist.transport.links import WorkerLinks
 from livehist.transport.pool import ConnectionPool
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_round_trip_seconds
 
@@ -26,11 +27,12 @@ BULK_IDLE_TIMEOUT_SECONDS = 3600.0
 
 
 class Caller:
-    def __init__(self, credentials: Credentials) -> None:
+    def __init__(self, credentials: Credentials, links: WorkerLinks | None = None) -> None:
+        links = links or WorkerLinks()
         self._is_node = credentials.token is None
-        self._pool = ConnectionPool(credentials)
+        self._pool = ConnectionPool(credentials, links)
         # Large payloads reuse the connections whose congestion windows and buffers have already grown.
-        self._bulk_pool = ConnectionPool(credentials, BULK_IDLE_TIMEOUT_SECONDS)
+        self._bulk_pool = ConnectionPool(credentials, links, BULK_IDLE_TIMEOUT_SECONDS)
 
     async def call(
         self,

@@ -1,13 +1,16 @@
 """What a process presents to its peers, and how it verifies them."""
 
+import contextlib
+import os
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from msgspec import Struct
 
 from livehist.errors import InvalidRequestError
+from livehist.transport.pool_workers import WorkerIdentity
 
 
 class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
@@ -23,17 +26,33 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
 
 @dataclass(frozen=True)
 class Credentials:
-    """A client has a `token`. A node has both TLS contexts or, on loopback, the `cluster_secret`."""
+    """A client has a `token`. A node has both TLS contexts or, on loopback, the `cluster_secret`.
+
+    A node that has joined a pool also has its `worker` identity.
+    """
 
     token: str | None = field(default=None, repr=False)
     cluster_secret: str | None = field(default=None, repr=False)
     client_context: ssl.SSLContext | None = None
     server_context: ssl.SSLContext | None = None
+    worker: WorkerIdentity | None = None
+
+    def list_contexts(self) -> list[ssl.SSLContext]:
+        return [context for context in (self.client_context, self.server_context) if context is not None]
 
 
 def load_user_credentials(token: str, ca_file: str | Path | None) -> Credentials:
     context = None if ca_file is None else _create_context(ca_file, is_server=False)
     return Credentials(token=token, client_context=context)
+
+
+@contextlib.contextmanager
+def open_memory_file(content: str) -> Iterator[str]:
+    """Yield a path that has `content`, since `ssl` loads keys and revocation lists only from files."""
+    with open(os.memfd_create("pem"), "w") as file:
+        file.write(content)
+        file.flush()
+        yield f"/proc/self/fd/{file.fileno()}"
 
 
 def load_node_credentials(files: TlsFiles) -> Credentials:

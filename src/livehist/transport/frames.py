@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from livehist import errors
 from livehist.errors import InvalidRequestError, LivehistError, ProtocolError
+from livehist.transport.pool_workers import WorkerIdentity
 
 PROTOCOL_VERSION = 9
 MAGIC = b"LH"
@@ -38,10 +39,15 @@ class Stripe(Struct, array_like=True):
 
 
 class Hello(Struct, array_like=True, tag=0):
-    """The first frame. A client has a `token`; a node has a certificate or, without TLS, the `cluster_secret`."""
+    """The first frame. A client has a `token`; a node has a certificate or, without TLS, the `cluster_secret`.
+
+    `worker` identifies a pool worker that has no certificate. With `is_reversed`, the worker answers a `ConnectBack`.
+    """
 
     token: str | None
     cluster_secret: str | None
+    worker: WorkerIdentity | None = None
+    is_reversed: bool = False
 
 
 class Accepted(Struct, array_like=True, tag=1):
@@ -73,7 +79,11 @@ class Trailer(Struct, array_like=True, tag=5):
     message: bytes | None
 
 
-Frame = Hello | Accepted | OneWay | Envelope | Failure | Trailer
+class ConnectBack(Struct, array_like=True, tag=6):
+    """To a pool worker: open a connection to this node, and serve calls on it."""
+
+
+Frame = Hello | Accepted | OneWay | Envelope | Failure | Trailer | ConnectBack
 
 _DECODER: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 _ERROR_TYPES = {

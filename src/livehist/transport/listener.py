@@ -33,6 +33,8 @@ from livehist.transport.connection import (
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe, Trailer
 from livehist.transport.interface import Handler, Reply, Request
+from livehist.transport.links import WorkerLinks
+from livehist.transport.pool_workers import WorkerGate, WorkerIdentity, identify_worker
 from livehist.transport.stream import Stream
 
 logger = logging.getLogger(__name__)
@@ -50,6 +52,8 @@ _ACCEPT_RETRY_SECONDS = 0.1
 class _Session:
     connection: Connection
     token: str | None = None  # None for a node.
+    worker: WorkerIdentity | None = None  # Of a node that has joined a pool.
+    is_reversed: bool = False  # This node makes calls on it.
     is_verified: bool = False  # It is a node, or its token has been accepted at least once.
     user_streams: set[Stream] = field(default_factory=set)  # All streams of its user.
     transfer_id: bytes = b""  # The last striped payload that used this connection.
@@ -62,9 +66,11 @@ class _StripedPayload:
 
 
 class Listener:
-    def __init__(self, credentials: Credentials, handler: Handler) -> None:
+    def __init__(self, credentials: Credentials, handler: Handler, gate: WorkerGate, links: WorkerLinks) -> None:
         self._credentials = credentials
         self._handler = handler
+        self._gate = gate
+        self._links = links
         self._threads = create_transfer_threads()
         self._urgent_threads = create_transfer_threads(is_urgent=True)
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -96,6 +102,18 @@ class Listener:
         self._threads.shutdown(wait=False)
         self._urgent_threads.shutdown(wait=False)
 
+    def serve_reversed_stream(self, stream: Stream) -> None:
+        """Serve the calls of the node to which this pool worker has opened `stream`."""
+        self._start_session(_Session(Connection(stream, self._threads), is_verified=True))
+
+    def deliver_message(self, message: bytes, worker: WorkerIdentity | None = None) -> None:
+        try:
+            self._handler.handle_message(self._decode_message(message, worker))
+        except AuthenticationError:
+            raise
+        except Exception:
+            logger.exception("cannot handle a one-way message")
+
     def _start_accepting(self) -> None:
         if self._socket.fileno() >= 0:
             asyncio.get_running_loop().add_reader(self._socket, self._accept_connections)
@@ -123,14 +141,20 @@ class Listener:
             oldest_stream = next(iter(self._unauthenticated_streams))
             del self._unauthenticated_streams[oldest_stream]
             oldest_stream.close()
-        session = _Session(Connection(stream, self._threads))
+        self._start_session(_Session(Connection(stream, self._threads)))
+
+    def _start_session(self, session: _Session) -> None:
+        stream = session.connection.stream
 
         def end_session(task: asyncio.Task[None]) -> None:
             self._tasks.discard(task)
             self._unauthenticated_streams.pop(stream, None)
             self._striped_payloads.pop(session.transfer_id, None)
             session.user_streams.discard(stream)
-            stream.close()
+            if session.worker is not None:
+                self._links.remove_link(session.worker.name, stream)
+            if not (session.worker and session.is_reversed and self._links.offer_stream(session.worker.name, stream)):
+                stream.close()
 
         task = asyncio.create_task(self._serve_session(session))
         task.add_done_callback(end_session)
@@ -138,9 +162,10 @@ class Listener:
 
     async def _serve_session(self, session: _Session) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                session.token = await self._authenticate(session)
-            while True:
+            if not session.is_verified:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                    await self._authenticate(session)
+            while not session.is_reversed:
                 await self._serve_frame(session)
         except Exception as error:
             logger.debug("closing a connection: %r", error)
@@ -148,8 +173,7 @@ class Listener:
                 with contextlib.suppress(OSError):
                     await _send_error(session.connection, error, closes_connection=True)
 
-    async def _authenticate(self, session: _Session) -> str | None:
-        """Return the token of a client, or None for a node."""
+    async def _authenticate(self, session: _Session) -> None:
         connection = session.connection
         if self._credentials.server_context is not None:
             await connection.stream.start_tls(self._credentials.server_context, None, HANDSHAKE_TIMEOUT_SECONDS)
@@ -158,12 +182,20 @@ class Listener:
             raise ProtocolError(f"expected Hello, received {type(hello).__name__}")
         if hello.token is not None:
             await self._identify_user(session, hello.token)
-        elif connection.stream.has_peer_certificate or self._is_cluster_secret(hello.cluster_secret):
-            self._mark_verified(session)
+        elif certificate := connection.stream.get_peer_certificate():
+            self._admit_node(session, identify_worker(certificate))
+        elif self._is_cluster_secret(hello.cluster_secret):
+            self._admit_node(session, hello.worker)
         else:
             raise AuthenticationError("the caller has no token, node certificate or valid cluster_secret")
         await connection.send_frame(Accepted(), HANDSHAKE_TIMEOUT_SECONDS)
-        return hello.token
+        session.token, session.is_reversed = hello.token, hello.is_reversed
+
+    def _admit_node(self, session: _Session, worker: WorkerIdentity | None) -> None:
+        if worker is not None:
+            self._gate.check_worker(worker)
+        session.worker = worker
+        self._mark_verified(session)
 
     async def _identify_user(self, session: _Session, token: str) -> str:
         if (user := await self._handler.authenticate_user(token)) and not session.is_verified:
@@ -191,42 +223,46 @@ class Listener:
         connection = session.connection
         body_size = await connection.receive_prefix(None if session.is_verified else HANDSHAKE_TIMEOUT_SECONDS)
         is_node = session.token is None
+        if session.worker is not None:
+            self._gate.check_worker(session.worker)
         user = None if session.token is None else await self._identify_user(session, session.token)
         if user == "":
-            await self._serve_unverified_frame(connection, body_size, user)
+            await self._serve_unverified_frame(session, body_size, user)
             return
         match await connection.receive_body(body_size, TRANSFER_TIMEOUT_SECONDS):
             case OneWay(message) if is_node:
-                self._deliver_message(message)
+                if session.worker is not None:
+                    self._links.set_link(session.worker.name, connection.stream)
+                self.deliver_message(message, session.worker)
             case Envelope(stripe=None) as envelope:
                 max_bytes = frames.MAX_PAYLOAD_BYTES if is_node else frames.MAX_USER_PAYLOAD_BYTES
                 payload = await connection.receive_payload(envelope, max_bytes, TRANSFER_TIMEOUT_SECONDS)
                 message = await connection.receive_message(envelope, TRANSFER_TIMEOUT_SECONDS)
-                await self._answer_request(connection, message, payload, user)
+                await self._answer_request(session, message, payload, user)
             case Envelope(bulk=Bulk() as bulk, stripe=Stripe() as stripe) as envelope if is_node:
                 content = await self._receive_stripe(session, bulk, stripe)
                 message = await connection.receive_message(envelope, TRANSFER_TIMEOUT_SECONDS)
                 if content is None:
                     await connection.send_frame(Accepted(), TRANSFER_TIMEOUT_SECONDS)
                 else:
-                    await self._answer_request(connection, message, content, user)
+                    await self._answer_request(session, message, content, user)
             case frame:
                 raise ProtocolError(f"this {type(frame).__name__} frame is not permitted on this connection")
 
-    async def _serve_unverified_frame(self, connection: Connection, body_size: int, user: str) -> None:
+    async def _serve_unverified_frame(self, session: _Session, body_size: int, user: str) -> None:
         if body_size <= frames.MAX_HELLO_BYTES:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                frame = await connection.receive_body(body_size, HANDSHAKE_TIMEOUT_SECONDS)
+                frame = await session.connection.receive_body(body_size, HANDSHAKE_TIMEOUT_SECONDS)
             if isinstance(frame, Envelope) and frame.message is not None and frame.bulk is None:
-                await self._answer_request(connection, frame.message, frame.inline_payload, user)
+                await self._answer_request(session, frame.message, frame.inline_payload, user)
                 return
         raise NotLeaderError("this master does not lead, so it accepts only small requests")
 
-    def _deliver_message(self, message: bytes) -> None:
-        try:
-            self._handler.handle_message(codec.decode(message, Message))
-        except Exception:
-            logger.exception("cannot handle a one-way message")
+    def _decode_message(self, content: bytes, worker: WorkerIdentity | None) -> Message:
+        message = codec.decode(content, Message)
+        if worker is not None:
+            self._gate.check_message(worker, message)
+        return message
 
     async def _receive_stripe(self, session: _Session, bulk: Bulk, stripe: Stripe) -> memoryview | None:
         """Return the whole payload if `stripe` completes it."""
@@ -248,10 +284,12 @@ class Listener:
         self._striped_payloads.pop(stripe.transfer_id, None)
         return content
 
-    async def _answer_request(self, connection: Connection, message: bytes, payload: Buffer, user: str | None) -> None:
+    async def _answer_request(self, session: _Session, message: bytes, payload: Buffer, user: str | None) -> None:
         """Run the handler to its end, even if the caller disconnects meanwhile."""
+        connection = session.connection
         try:
-            reply = await self._handler.handle_request(Request(codec.decode(message, Message), payload, user))
+            request = Request(self._decode_message(message, session.worker), payload, user)
+            reply = await self._handler.handle_request(request)
             if reply.deferred is not None:
                 reply = await _wait_for_reply(connection, reply.deferred)
             check_payload_size(count_bytes(reply.payload), frames.MAX_PAYLOAD_BYTES)

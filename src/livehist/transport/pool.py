@@ -12,6 +12,8 @@ from livehist.transport.certificate_expiry import warn_if_expiring
 from livehist.transport.connection import Connection, create_transfer_threads
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import MAX_HELLO_BYTES, Accepted, Failure, Hello, build_error
+from livehist.transport.links import WorkerLinks
+from livehist.transport.pool_workers import build_worker_hostname, split_worker_address
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
 from livehist.transport.stream import Stream
 
@@ -24,7 +26,8 @@ _CONNECT_ATTEMPT_SECONDS = 2.0
 class ConnectionPool:
     """An idle connection is closed after `idle_timeout` seconds, unless it is the last one to its address."""
 
-    def __init__(self, credentials: Credentials, idle_timeout: float = 60.0) -> None:
+    def __init__(self, credentials: Credentials, links: WorkerLinks, idle_timeout: float = 60.0) -> None:
+        self._links = links
         self._idle_timeout = idle_timeout
         self._credentials = credentials
         self._threads = create_transfer_threads()
@@ -65,18 +68,24 @@ class ConnectionPool:
         self._threads.shutdown(wait=False)
 
     async def open_connection(
-        self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool
+        self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool, is_reversed: bool = False
     ) -> Connection:
         """Raise the peer's refusal with its own class, and `UnavailableError` for a network failure."""
-        host, port = split_address(address)
-        if self._credentials.client_context is None and not is_loopback(host):
-            raise AuthenticationError(f"{address} is not a loopback address, so it requires TLS: set ca_file")
+        worker_name, endpoint = split_worker_address(address)
         try:
+            if worker_name and not endpoint:
+                stream = await self._links.request_stream(worker_name, min(timeout, DEAD_PEER_TIMEOUT_SECONDS))
+                stream.is_peer_stalled = is_peer_stalled
+                return Connection(stream, self._threads)
+            host, port = split_address(endpoint)
+            if self._credentials.client_context is None and not is_loopback(host):
+                raise AuthenticationError(f"{address} is not a loopback address, so it requires TLS: set ca_file")
             connection = Connection(await _connect_stream(host, port, timeout), self._threads)
             connection.stream.is_peer_stalled = is_peer_stalled
             with contextlib.ExitStack() as on_error:
                 on_error.callback(connection.stream.close)
-                await self._authenticate(connection, host, timeout)
+                certified_name = build_worker_hostname(worker_name) if worker_name else host
+                await self._authenticate(connection, certified_name, timeout, is_reversed)
                 on_error.pop_all()
             return connection
         except LivehistError:
@@ -93,12 +102,13 @@ class ConnectionPool:
         else:
             connection.stream.close()
 
-    async def _authenticate(self, connection: Connection, host: str, timeout: float) -> None:
+    async def _authenticate(self, connection: Connection, host: str, timeout: float, is_reversed: bool) -> None:
         if self._credentials.client_context is not None:
             await connection.stream.start_tls(self._credentials.client_context, host, timeout)
             if self._credentials.token is not None:  # A node monitors only its own certificates.
                 warn_if_expiring(f"the certificate of the master at {host}", connection.stream.get_peer_expiry_time())
-        await connection.send_frame(Hello(self._credentials.token, self._credentials.cluster_secret), timeout)
+        hello = Hello(self._credentials.token, self._credentials.cluster_secret, self._credentials.worker, is_reversed)
+        await connection.send_frame(hello, timeout)
         answer = await connection.receive_frame(timeout, MAX_HELLO_BYTES)
         if isinstance(answer, Failure):
             raise build_error(answer)

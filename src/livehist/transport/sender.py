@@ -1,15 +1,20 @@
 """One-way messages, in order, over one persistent connection per peer."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
+from typing import Any
 
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.model import codec
 from livehist.model.message import Message
-from livehist.transport.credentials import Credentials
+from livehist.transport.connection import Connection
 from livehist.transport.frames import OneWay, encode_frame
+from livehist.transport.links import WorkerLinks
 from livehist.transport.pool import ConnectionPool
+from livehist.transport.pool_workers import split_worker_address
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS
 from livehist.transport.stream import Stream
 
@@ -18,6 +23,9 @@ logger = logging.getLogger(__name__)
 MAX_BUFFERED_BYTES_PER_PEER = 16 << 20
 MAX_PEER_COUNT = 16384
 _RECONNECT_DELAY_SECONDS = 0.05
+
+# Gets the address and the connection of a peer, and returns or raises once that connection has ended.
+ServeLink = Callable[[str, Connection], Coroutine[Any, Any, None]]
 
 
 @dataclass
@@ -34,25 +42,41 @@ class _Peer:
             self.stream.close()
 
 
-class Sender:
-    """A message is dropped if it is oversized, its peer's buffer is full, or the connection attempt fails."""
+def _write_frame(stream: Stream, frame: bytes) -> None:
+    if stream.transport.get_write_buffer_size() < MAX_BUFFERED_BYTES_PER_PEER:
+        stream.write(frame)
 
-    def __init__(self, credentials: Credentials) -> None:
-        self._pool = ConnectionPool(credentials)
+
+class Sender:
+    """A message is dropped if it is oversized, its peer's buffer is full, or the connection attempt fails.
+
+    A pool worker has `serve_link`, since its peers answer on the same connections.
+    """
+
+    def __init__(self, pool: ConnectionPool, links: WorkerLinks, serve_link: ServeLink | None = None) -> None:
+        self._pool = pool
+        self._links = links
+        self._serve_link = serve_link
         self._peers: dict[str, _Peer] = {}  # Least recently used first.
 
     def send(self, address: str, message: Message) -> None:
-        peer = self._peers[address] = self._peers.pop(address) if address in self._peers else _Peer()
-        if len(self._peers) > MAX_PEER_COUNT:
-            self._peers.pop(next(iter(self._peers))).close()
         try:
             frame = encode_frame(OneWay(codec.encode(message)))
         except InvalidRequestError as error:
             logger.error("dropping a %s to %s: %s", type(message).__name__, address, error)
             return
+        worker_name, endpoint = split_worker_address(address)
+        if link := self._links.find_stream(worker_name):
+            _write_frame(link, frame)
+        elif endpoint or not worker_name:
+            self._send_to_peer(address, frame)
+
+    def _send_to_peer(self, address: str, frame: bytes) -> None:
+        peer = self._peers[address] = self._peers.pop(address) if address in self._peers else _Peer()
+        if len(self._peers) > MAX_PEER_COUNT:
+            self._peers.pop(next(iter(self._peers))).close()
         if peer.stream is not None and peer.stream.is_open:
-            if peer.stream.transport.get_write_buffer_size() < MAX_BUFFERED_BYTES_PER_PEER:
-                peer.stream.write(frame)
+            _write_frame(peer.stream, frame)
             return
         if len(peer.backlog) < MAX_BUFFERED_BYTES_PER_PEER:
             peer.backlog += frame
@@ -62,15 +86,18 @@ class Sender:
     def close(self) -> None:
         for peer in self._peers.values():
             peer.close()
-        self._pool.close()
 
     async def _connect_peer(self, address: str, peer: _Peer) -> None:
         if peer.logged_error is not None:
             await asyncio.sleep(_RECONNECT_DELAY_SECONDS)
         try:
-            peer.stream = (await self._pool.open_connection(address, DEAD_PEER_TIMEOUT_SECONDS)).stream
+            connection = await self._pool.open_connection(address, DEAD_PEER_TIMEOUT_SECONDS)
+            peer.stream = connection.stream
             peer.stream.write(peer.backlog)
-            peer.logged_error = None
+            peer.logged_error, peer.backlog = None, bytearray()
+            if self._serve_link is not None:
+                with contextlib.closing(peer.stream):
+                    await self._serve_link(address, connection)
         except (LivehistError, OSError) as error:
             if str(error) != peer.logged_error:
                 logger.warning("dropping messages to %s: %s", address, error)

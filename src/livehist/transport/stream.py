@@ -7,7 +7,7 @@ import socket
 import ssl
 from collections.abc import Callable
 from concurrent.futures import Executor
-from typing import cast
+from typing import Any, cast
 
 from livehist.errors import AuthenticationError
 from livehist.model.codec import Buffer
@@ -64,14 +64,13 @@ class Stream(asyncio.Protocol):
     def is_encrypted(self) -> bool:
         return self._tls is not None
 
-    @property
-    def has_peer_certificate(self) -> bool:
-        return self._tls is not None and bool(self._tls.getpeercert())
+    def get_peer_certificate(self) -> dict[str, Any]:
+        """Return the fields of the verified certificate, or none if the peer has presented no certificate."""
+        return (self._tls and self._tls.getpeercert()) or {}
 
     def get_peer_expiry_time(self) -> datetime.datetime:
-        assert self._tls is not None
-        certificate = self._tls.getpeercert() or {}
-        return datetime.datetime.fromtimestamp(ssl.cert_time_to_seconds(str(certificate["notAfter"])), datetime.UTC)
+        timestamp = ssl.cert_time_to_seconds(self.get_peer_certificate()["notAfter"])
+        return datetime.datetime.fromtimestamp(timestamp, datetime.UTC)
 
     def get_socket(self) -> socket.socket:
         self._check_open()

@@ -21,6 +21,7 @@ from livehist.transport.blocking import BlockingCaller
 from livehist.transport.credentials import Credentials, TlsFiles, load_node_credentials, load_user_credentials
 from livehist.transport.frames import Bulk, Envelope, Hello, OneWay, Stripe, encode_frame
 from livehist.transport.interface import Reply
+from livehist.transport.links import WorkerLinks
 from livehist.transport.pool import ConnectionPool
 from livehist.transport.tcp import TcpNetwork
 
@@ -418,7 +419,7 @@ async def test_server_survives_mutated_sessions(caplog):
 @run_on_event_loop
 async def test_one_connection_per_address_outlasts_the_idle_timeout():
     async with EchoServer() as server:
-        with contextlib.closing(ConnectionPool(server.credentials, idle_timeout=0.01)) as pool:
+        with contextlib.closing(ConnectionPool(server.credentials, WorkerLinks(), idle_timeout=0.01)) as pool:
             connections = [await pool.acquire(server.address, TIMEOUT) for _ in range(2)]
             for connection in connections:
                 pool.release(server.address, connection)
