@@ -52,7 +52,7 @@ The load script for 60 workers on ten cores has nine users who submit queries. W
 whose resident sizes totalled 93 GB, and the load average was 650. The machine, which also ran another cluster, was about to run out of memory, so the run was ended.
 With `PYTHONHASHSEED=0` it [completed](history-checks.md#load-scripts-on-the-final-source).
 
-**What remains.** A set that a function builds [from members that hash by address](bug-set_literal_in_function_has_other_order.md) has another order.
+**What remains.** A set that a function builds [from members that hash by address](bugs/bug-set_literal_in_function_has_other_order.md) has another order.
 On a cluster without `ptrace`, a set that a function builds, and a module's set of objects, have the order of the seed 0,
 as in 188a457. Python takes its secret from the kernel before any Python code runs, so only native code inside the new process, a tracer, or
 a replaced source of randomness can set it. The first needs a compiled library for each platform; the last needs a mount namespace and a

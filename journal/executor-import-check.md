@@ -22,8 +22,8 @@ another variable was replaced.
 
 - That the client's value is always the right one. `environment={"SCALE": "2"}` is meant to change what the import computes, and
   was overwritten. If a declared variable differs from the client's, a second fork finds the variables that it affects.
-- That whole values could be replaced, one variable at a time. See [the mixed orders](bug-set_order_replaced_in_only_some_variables.md),
-  [the lost identities](bug-replaced_value_loses_object_identity.md) and [the client's paths](bug-client_paths_replace_paths_of_worker.md).
+- That whole values could be replaced, one variable at a time. See [the mixed orders](bugs/bug-set_order_replaced_in_only_some_variables.md),
+  [the lost identities](bugs/bug-replaced_value_loses_object_identity.md) and [the client's paths](bugs/bug-client_paths_replace_paths_of_worker.md).
 - That merging could give an import the client's order of sets. It cannot reach what functions derive from that order later.
 - That unnamed variables could be sent freely. `getattr` anywhere makes all variables count, including a token that the
   import read from a file. They get no pickle if the import opened a file beside the shipped and installed ones.
@@ -33,7 +33,7 @@ such as `os.cpu_count()`, now has the client's value, as a script's global alway
 
 ## What remains
 
-A change to a library's cached object is unnoticed if that [has no pickle or exceeds 64 MiB](bug-change_to_large_cached_table_dropped.md).
+A change to a library's cached object is unnoticed if that [has no pickle or exceeds 64 MiB](bugs/bug-change_to_large_cached_table_dropped.md).
 
 ## Public analyses
 

@@ -463,20 +463,20 @@ The run with seed 5 was then made twice more, each time beside other work.
 | Run | Outcome |
 | --- | --- |
 | Five cores, at d09e19a | Abandoned unchecked after 25 minutes. The WAN emulator starved, and leaders lost their terms every 15 s. |
-| 22 cores, at b25371a | **Failed.** 203 faults, 30 drains, 1,236 queries, 13,257 views; none was wrong, and no saved chunk ran again. [A drain's error](bug-drain_of_paused_submaster_not_found.md) ended the run before its reboots and audit. **25 violations of `lag`, up to 14.7 s.** |
+| 22 cores, at b25371a | **Failed.** 203 faults, 30 drains, 1,236 queries, 13,257 views; none was wrong, and no saved chunk ran again. [A drain's error](bugs/bug-drain_of_paused_submaster_not_found.md) ended the run before its reboots and audit. **25 violations of `lag`, up to 14.7 s.** |
 
 The report lists ten of the 25. Nine belong to two full disks of a master just after another had returned with an empty or old one:
-[the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). One, of 11.2 s, fell during two drains and is unexplained.
+[the known stall](bugs/bug-master_fault_during_rejoin_stalls_cluster.md). One, of 11.2 s, fell during two drains and is unexplained.
 
 Further runs had 22 cores to themselves. No view was wrong in any, and no saved chunk ran again.
 
 | Commit | Outcome |
 | --- | --- |
-| bba71e8 | Ran to its end, with 246 faults, 36 drains and 11,930 views. **Failed** `lag` once, at 12.1 s: [a rejoining master led](bug-views_lag_after_quorum_returns.md). |
+| bba71e8 | Ran to its end, with 246 faults, 36 drains and 11,930 views. **Failed** `lag` once, at 12.1 s: [a rejoining master led](bugs/bug-views_lag_after_quorum_returns.md). |
 | 29f44be | **Failed:** two brief outages of sub-masters ended a drain with an error (fixed in 1f818f7). Until then, 15,276 views lagged by at most 9.5 s. |
 | afcaada | **Failed:** a drain raised `KeyError` when its worker left the site (fixed in 5594273). Until then, the lag was at most 9.1 s. |
 | 8af3971 | **Passed**, with 246 faults, 36 drains, 967 queries and 16,019 views. The lag was at most 9.8 s by the strict rule, against a limit of 10 s. |
-| 4613e6c | Ran to its end, with 36 drains, 905 queries and 16,059 views. **Failed** `lag` once, at 10.9 s. One master was killed while another was a learner, as the logs show: [the known stall](bug-master_fault_during_rejoin_stalls_cluster.md). It was not repeated. For five earlier minutes, another cluster had taken nearly all free memory. |
+| 4613e6c | Ran to its end, with 36 drains, 905 queries and 16,059 views. **Failed** `lag` once, at 10.9 s. One master was killed while another was a learner, as the logs show: [the known stall](bugs/bug-master_fault_during_rejoin_stalls_cluster.md). It was not repeated. For five earlier minutes, another cluster had taken nearly all free memory. |
 
 The second and third ended before their reboots and audits.
 
@@ -493,7 +493,7 @@ The machine was overloaded throughout.
 
 ## Sweeps of the simulator
 
-At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](bug-stale_refusal_ends_query_for_disk_space.md), and in
-seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bug-unstartable_query_fails_late.md) with seed 2398.
-On the source of bba71e8, 99,999 of 100,000 passed, in two runs. Seed 78871 found [a chunk that waited for an avoided site](bug-failed_chunk_waits_for_avoided_site.md).
+At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](bugs/bug-stale_refusal_ends_query_for_disk_space.md), and in
+seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bugs/bug-unstartable_query_fails_late.md) with seed 2398.
+On the source of bba71e8, 99,999 of 100,000 passed, in two runs. Seed 78871 found [a chunk that waited for an avoided site](bugs/bug-failed_chunk_waits_for_avoided_site.md).
 On the final source of the master, scheduler and sub-master, the first 35,000 seeds passed. The first 5,000 of those preceded a change of the workers, 4c9d662.

@@ -41,3 +41,18 @@ bound by memory. The typical analysis is flat: 50 fills, constructions and exact
 
 The cheaper calls of worker-cost.md did not move the sum: 3.56 s (3.36 to 4.20) before and 3.56 s (3.55 to 3.63) after, in three
 alternating runs. We had expected 15% from a profile of chunks that all had moments, but only 64 of the 180 do.
+
+## Cost of the correctness fixes between 188a457 and 94c0d2c
+
+| Case | 188a457 | 94c0d2c | Method |
+| --- | --- | --- | --- |
+| Main job, sum | 3.32 s (3.18 to 3.37) | 3.42 s (3.05 to 3.49) at 4041c17 | 3 alternating runs on 32 cores. Their ranges overlap. This job avoids the start in the last row. |
+| Registration of 1.2 GB in the page cache, which is now hashed | 0.08 to 0.09 s | 0.40 to 0.54 s | On a loaded machine |
+| A skim of 40 chunks of 3 MB at two sites, with its copy at the other site | 0.6 to 0.8 s | 1.5 to 1.8 s | On a loaded machine |
+| A repeated PocketCoffea query of six small chunks, with the checks of its state | 2.4 s | 4 to 5 s | On a loaded machine |
+| The first query of a client process on a worker, which starts an interpreter with its [hash secret](../docs/user/code-shipping.md#the-order-of-sets) | 0.25 to 0.39 s | 3.3 to 4.9 s | 6 alternating runs on a loaded machine. The first figure is the current code's with `PYTHONHASHSEED=0`, which avoids that start. |
+
+That interpreter takes about 150 MB per user, client process and worker. With nine users, 60 workers did not fit on one machine; see
+[the journal](client-hash-secret.md).
+
+The third copy of each large blob doubles the leader's outgoing traffic for results. Its effect at scale is not measured.

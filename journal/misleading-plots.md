@@ -14,7 +14,7 @@ Two data sets that filled one category, named after the first, were both scaled 
 
 Such an output is still scaled if all factors agree within 0.2%, as under `sample`. The same tolerance decides whether an
 unscaled plot gets a ratio. Partials of version 2 have no record, so their views have
-[no estimates at unequal coverage](bug-stored_partials_scaled_by_name_alone.md).
+[no estimates at unequal coverage](bugs/bug-stored_partials_scaled_by_name_alone.md).
 
 ## Ratios, stacks and variations
 

@@ -15,13 +15,13 @@ from tests.unit.storage.test_etcd_admission import COPY, LATER_COPY
 MAX_LAG_SECONDS = 10
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-rebooted_majority_waits_for_third_master.md")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/bug-rebooted_majority_waits_for_third_master.md")
 def test_two_rebooted_masters_start_without_the_third():
     assert decide_admission(LATER_COPY, [COPY], peer_count=2) is MemberAdmission.START
 
 
 @pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bug-master_fault_during_rejoin_stalls_cluster.md"
+    strict=True, raises=UnavailableError, reason="journal/bugs/bug-master_fault_during_rejoin_stalls_cluster.md"
 )
 @run_in_event_loop
 async def test_voter_and_learner_answer_without_the_other_voter(tmp_path, monkeypatch, require_program):

@@ -1,6 +1,6 @@
 """Archives the state that a release stores. Run it in a checkout of that release, and never replace an archive.
 
-Usage: python -m tests.compatibility.create_archive tests/compatibility/state-0.1.0.tar.xz
+Usage: python -m tests.compatibility.create_archive tests/compatibility/state-0.0.1.tar.xz
 """
 
 import json

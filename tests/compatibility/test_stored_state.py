@@ -1,4 +1,4 @@
-"""The state that release 0.1.0 stored, as `create_archive.py` archived it, opens without loss."""
+"""The state that release 0.0.1 stored, as `create_archive.py` archived it, opens without loss."""
 
 import json
 import shutil
@@ -16,7 +16,7 @@ from tests.compatibility.create_archive import CHUNK_SIZE, METADATA
 from tests.compatibility.stored_analysis import fill_every_output_kind
 from tests.compatibility.stored_values import replace_library_versions
 
-ARCHIVE_PATH = Path(__file__).with_name("state-0.1.0.tar.xz")
+ARCHIVE_PATH = Path(__file__).with_name("state-0.0.1.tar.xz")
 EVENT_COUNT = 200
 
 

@@ -1,4 +1,4 @@
-"""Runs the script of each bug under "Known issues" in the README, as an expected failure.
+"""Runs the script of each bug in docs/known-issues.md, as an expected failure.
 
 A script exits with 1 if its bug shows, with 0 if it does not, and with 2 if it lacks a requirement.
 """

@@ -326,7 +326,7 @@ def test_cancellation_replaces_a_stop(monkeypatch, has_stopped):
     run_script(monkeypatch, stop_and_cancel, fixed_bytes=20_000_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-views_apart_under_faults.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-views_apart_under_faults.md")
 def test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover(monkeypatch):
     async def pause_leader(script):
         await script.wait_until(lambda: len(script.history.commits) == 3, 20)

@@ -1,4 +1,6 @@
-"""Gives the set literals of functions the client's order. See journal/bug-set_literal_in_function_has_other_order.md.
+"""Gives the set literals of functions the client's order.
+
+See journal/bugs/bug-set_literal_in_function_has_other_order.md.
 
 A literal is a `frozenset` constant. The slots of colliding members depend on how often the interpreter has rebuilt it,
 and no constructor selects them, so an executor moves the entries of its own constant to the client's slots.

@@ -6,7 +6,7 @@ from livehist.catalog.empty_inputs import SkippedInputs
 from livehist.catalog.sibling_skims import Siblings, StoredDataset
 from livehist.model.derived import Target
 
-NO_FIX = pytest.mark.xfail(strict=True, reason="journal/bug-old_skim_with_short_name_of_sample_kept.md")
+NO_FIX = pytest.mark.xfail(strict=True, reason="journal/bugs/bug-old_skim_with_short_name_of_sample_kept.md")
 ALL_SKIMS = "tight_dy loose_dy tight_data loose_data"
 
 

@@ -185,7 +185,7 @@ def test_removed_and_revoked_nodes_are_refused_by_nodes_and_clients(tmp_path):
         return load_credentials(load_config(tmp_path / f"nodes/worker-{host}/node.toml"))
 
     initialize_cluster(build_topology(1, 6), tmp_path)
-    shutil.rmtree(tmp_path / "secrets/node.issued")  # As release 0.1.0 left the directory.
+    shutil.rmtree(tmp_path / "secrets/node.issued")  # As release 0.0.1 left the directory.
     original = {host: load_worker(host) for host in ("node0-3", "node0-4", "node0-5")}
     initialize_cluster(build_topology(1, 6), tmp_path)
     initialize_cluster(build_topology(1, 5), tmp_path, revoked_names=["worker-node0-4"])

@@ -1,4 +1,4 @@
-"""Known cases in which a query differs from a single process. The README lists them."""
+"""Known cases in which a query differs from a single process. docs/known-issues.md lists them."""
 
 import contextlib
 import os

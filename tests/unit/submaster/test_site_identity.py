@@ -50,7 +50,9 @@ def test_foreign_worker_is_ignored_and_reported_until_it_has_no_id():
     asyncio.run(check_worker())
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="journal/bug-moved_workers_stop_healthy_cluster.md")
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal/bugs/bug-moved_workers_stop_healthy_cluster.md"
+)
 def test_cluster_serves_while_half_of_its_workers_are_foreign():
     async def check_cluster():
         site, sites = SiteIdentity(IdentityFile()), ForeignSites()
