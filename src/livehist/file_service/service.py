@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
-from livehist.events.backends.http_credentials import allow_bearer_token
+from livehist.events.backends.credentials import allow_bearer_token
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.index.block_ranges import BlockRange, check_request_size, list_byte_ranges, pack_buffers
 from livehist.events.index.file_index import FileIndex

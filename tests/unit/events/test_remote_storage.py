@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import os
+import re
 import signal
 import types
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
-from livehist.events.backends.http_credentials import allow_bearer_token
+from livehist.events.backends.credentials import allow_bearer_token
 from livehist.events.backends.interface import get_backend
 from livehist.events.listing import expand_url, join_location, list_files
 from livehist.file_service.scanner import run_task
@@ -76,7 +77,7 @@ def test_vectored_read_beyond_the_limits_of_one_request(server):
     generator = np.random.default_rng(1)
     content = generator.bytes(12 << 20)
     (server.directory / "large").write_bytes(content)
-    ranges = [(5, 3 << 20), (7, 0), (len(content) - 1, 1)]
+    ranges = [(5, 3 << 20), (7, 0), (len(content) - 1, 1), (9, 20), (9, 20), (9, 30), (5, 2 << 20)]
     ranges += [(offset, 100) for offset in generator.integers(0, 11 << 20, 1500).tolist()]
     with contextlib.closing(get_backend(server.url).open_file(join_location(server.url, "large"))) as handle:
         assert handle.read_ranges(ranges) == [content[offset : offset + size] for offset, size in ranges]
@@ -321,3 +322,16 @@ def test_refresh_finds_new_content_with_the_same_size_and_time(server):
     os.utime(path, (1e9, 1e9))
     refreshed = run_task(DescribeTask(None, url, "Events", depth=ScanDepth.REFRESH, known_file=file)).file
     assert refreshed.revisions != file.revisions
+
+
+def test_each_bearer_token_gets_its_own_xrootd_login(xrootd_server, tmp_path, monkeypatch):
+    def list_login_names():
+        return re.findall(r"XrootdXeq: (\w+)\..* login", (xrootd_server.directory.parent / "log").read_text())
+
+    _, url = publish_file(xrootd_server)
+    monkeypatch.setenv("BEARER_TOKEN_FILE", str(tmp_path / "token"))
+    for token in ("first", "first", "renewed"):
+        (tmp_path / "token").write_text(token)
+        register_file(url)
+        assert list_files(xrootd_server.url, "*.root") == ["a b.root"]
+    assert len(list_login_names()) == len(set(list_login_names())) == 2

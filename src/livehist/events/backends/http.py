@@ -16,7 +16,7 @@ from typing import NamedTuple
 import urllib3
 
 from livehist.errors import InvalidRequestError, ReadError
-from livehist.events.backends.http_credentials import build_authorization_headers
+from livehist.events.backends.credentials import build_authorization_headers
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
 from livehist.events.backends.retries import (
     ServerError,

@@ -19,6 +19,7 @@ from XRootD.client.flags import DirListFlags, HostTypes, StatInfoFlags
 from XRootD.client.url import URL
 
 from livehist.errors import ReadError
+from livehist.events.backends.credentials import add_login_name
 from livehist.events.backends.interface import AccessDeniedError, ByteRange, DirectoryEntry, StaleHandleError
 from livehist.events.backends.retries import ServerError, TransientError, call_with_retries, compute_timeout, start_call
 from livehist.model.codec import Buffer
@@ -144,7 +145,7 @@ class XrootdFile:
         def attempt_operation() -> Any:
             if (file := untried_files.pop() if untried_files else None) is None:
                 self._file, file = None, File()
-                _call_server(self._url, file.open, self._url)
+                _call_server(self._url, file.open, add_login_name(self._url))
             result = operation(file)
             self._file = file
             return result
@@ -189,15 +190,16 @@ class XrootdFile:
         return list(self._call_with_file(operation, byte_count))
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """The client rejects the response to a vector read with equal elements, as RNTuple's shared pages have."""
         elements_by_range = [
             [(offset + start, min(MAX_ELEMENT_BYTES, size - start)) for start in range(0, size, MAX_ELEMENT_BYTES)]
             for offset, size in ranges
         ]
-        remaining_elements = itertools.chain.from_iterable(elements_by_range)
-        batches = iter(lambda: list(itertools.islice(remaining_elements, MAX_ELEMENT_COUNT)), [])
+        elements = list(dict.fromkeys(itertools.chain.from_iterable(elements_by_range)))
+        batches = [elements[first : first + MAX_ELEMENT_COUNT] for first in range(0, len(elements), MAX_ELEMENT_COUNT)]
         with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as pool:
-            remaining_contents = itertools.chain(*pool.map(self._read_batch, batches))
-        return [b"".join(itertools.islice(remaining_contents, len(elements))) for elements in elements_by_range]
+            contents = dict(zip(elements, itertools.chain(*pool.map(self._read_batch, batches)), strict=True))
+        return [b"".join(map(contents.__getitem__, elements)) for elements in elements_by_range]
 
     def close(self) -> None:
         """Close in the background, since the server may not answer."""
@@ -211,7 +213,7 @@ open_file = XrootdFile
 
 
 def _open_file_system(url: Any) -> Any:
-    return FileSystem(f"{url.protocol}://{url.hostid}")
+    return FileSystem(add_login_name(f"{url.protocol}://{url.hostid}"))
 
 
 def _query_file_system(location: str, method_name: str, *arguments: object, prefix: str = "") -> Any:

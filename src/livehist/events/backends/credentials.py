@@ -1,6 +1,7 @@
-"""The `Authorization` header of HTTP requests: from a URL's `user:password@`, or the node's bearer token."""
+"""How a request presents the credentials of its URL, or the bearer token in this process's environment."""
 
 import base64
+import hashlib
 import os
 import urllib.parse
 from pathlib import Path
@@ -11,6 +12,7 @@ from livehist.model.urls import strip_credentials
 # The URLs of the node's storage roots, one per line. Its scanner and reader processes inherit the variable.
 _ROOTS_VARIABLE = "LIVEHIST_BEARER_ROOTS"
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+_LOGIN_NAME_LENGTH = 8  # The most that XRootD's protocol transmits.
 
 
 def _list_root_prefixes() -> tuple[str, ...]:
@@ -26,15 +28,30 @@ def allow_bearer_token(root_location: str) -> None:
 
 
 def _read_bearer_token() -> str:
-    """The file is read for each request, since tokens are renewed in place."""
+    """Follow WLCG's token discovery, as XRootD's client does. Tokens are renewed in place, so nothing is cached."""
     if token := os.environ.get("BEARER_TOKEN", "").strip():
         return token
-    try:
-        return Path(path).read_text().strip() if (path := os.environ.get("BEARER_TOKEN_FILE")) else ""
-    except FileNotFoundError:
-        return ""
-    except OSError as error:
-        raise ReadError(f"cannot read BEARER_TOKEN_FILE: {error.strerror}") from error
+    default_paths = [f"{path}/bt_u{os.geteuid()}" for path in (os.environ.get("XDG_RUNTIME_DIR"), "/tmp") if path]
+    for path in filter(None, [os.environ.get("BEARER_TOKEN_FILE"), *default_paths]):
+        try:
+            if token := Path(path).read_text(errors="replace").strip():
+                return token
+        except OSError as error:
+            if path not in default_paths and not isinstance(error, FileNotFoundError):
+                raise ReadError(f"cannot read BEARER_TOKEN_FILE: {error.strerror}") from error
+    return ""
+
+
+def add_login_name(url: str) -> str:
+    """Return the XRootD `url` with a login name that is unique to the current bearer token, unless it has a name.
+
+    A connection keeps the token of its login, and the client shares one among all URLs with that name and host.
+    """
+    scheme, _, rest = url.partition("://")
+    if "@" in rest.partition("/")[0] or not (token := _read_bearer_token()):
+        return url
+    digest = base64.b32encode(hashlib.sha256(token.encode()).digest()).decode().lower()
+    return f"{scheme}://t{digest[: _LOGIN_NAME_LENGTH - 1]}@{rest}"
 
 
 def build_authorization_headers(url: str) -> dict[str, str]:
