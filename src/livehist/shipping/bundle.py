@@ -1,7 +1,9 @@
 """The client's side of code shipping: an analysis, its local modules and its data files, by content hash."""
 
+import functools
 import hashlib
 import linecache
+import logging
 import os
 import re
 import sys
@@ -55,6 +57,8 @@ from livehist.system.hash_secret import get_hash_secret
 
 PathArgument = str | os.PathLike[str]
 
+# The workers that these start have this process's hash secret.
+_LOCAL_WORKER_MODULES = frozenset({"livehist.deploy.local_cluster", "livehist.local.run"})
 _MAX_EVALUATED_GLOBAL_BYTES = 16 << 20  # A word in a string may only resemble the name of a sample of events.
 
 
@@ -71,6 +75,8 @@ def build_bundle(
     """
     if not callable(analysis):
         raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
+    if any(get_hash_secret()) and _LOCAL_WORKER_MODULES.isdisjoint(sys.modules):
+        _report_random_secret()
     pickler, pickled_analysis = _pickle_analysis(analysis)
     modules = [modules] if isinstance(modules, str | ModuleType) else list(modules)
     forced_names = tuple(module if isinstance(module, str) else module.__name__ for module in modules)
@@ -157,6 +163,15 @@ def build_bundle(
     function_digest, environment_digest = artifacts
     artifacts |= {digest: contents[relative_path] for relative_path, digest in digests.items()}
     return Code(function_digest, tuple(digests.items()), environment_digest, hash_secret=get_hash_secret()), artifacts
+
+
+@functools.cache
+def _report_random_secret() -> None:
+    """Not a warning, which a filter could turn into an error."""
+    logging.getLogger(__name__).warning(
+        "livehist: each worker starts an interpreter for this process's hash seed, which delays its first query by "
+        "seconds. Start Python with PYTHONHASHSEED=0 to avoid that."
+    )
 
 
 def _pickle_analysis(

@@ -1,7 +1,9 @@
 """The templates of queries with requirements, or with their client's hash secret. See journal/environments.md."""
 
 import asyncio
+import time
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import NamedTuple
@@ -13,7 +15,9 @@ from livehist.model.queries import Lock
 from livehist.system.directory_removal import remove_directory
 from livehist.worker.executors.templates import Templates, UserEnvironment
 
-MAX_STARTED_COUNT = 8  # Unless more are in use. Each holds about 200 MB.
+MAX_STARTED_COUNT = 8  # Of the unseeded and of the other environments, unless more are in use. Each holds 200 MB.
+MIN_UNUSED_SECONDS = 5.0  # Before an unseeded environment above that limit stops. Its query may have further runs.
+MAX_UNUSED_SECONDS = 600.0  # After which another user's unseeded environment may replace it.
 MAX_STARTS_PER_USER = 2
 FAILURE_SECONDS = 60.0
 
@@ -42,9 +46,14 @@ def _get_retry_delay(key: EnvironmentKey, start: asyncio.Task[_Started]) -> floa
 
 
 class EnvironmentTemplates:
-    """Users share the files of an environment, but not its templates, which run its packages' code."""
+    """Users share the files of an environment, but not its templates, which run its packages' code.
 
-    def __init__(self, settings: TemplateSettings, store: EnvironmentStore) -> None:
+    An unseeded environment has neither the seed 0 nor `node_secret`, so it serves one client process. It never
+    replaces a seeded environment, or that of another user's latest client.
+    """
+
+    def __init__(self, settings: TemplateSettings, store: EnvironmentStore, node_secret: bytes = b"") -> None:
+        self._shared_secrets = b"", node_secret
         self._settings = settings
         self._store = store
         self._starts: dict[EnvironmentKey, asyncio.Task[_Started]] = {}  # Least recently used first.
@@ -75,10 +84,26 @@ class EnvironmentTemplates:
         if (start := self._starts.get(key)) and start.done() and key not in self._list_started():
             del self._starts[key]
 
-    def evict_templates(self) -> bool:
-        """Stop the least recently used environment that is not in use, or return False if there is none."""
-        for key, started in self._list_started().items():
-            if not started.templates.is_in_use:
+    def list_keys(self, *, is_unseeded: bool) -> list[EnvironmentKey]:
+        """Return those of started environments, least recently used first."""
+        return [key for key in self._list_started() if (key.hash_secret not in self._shared_secrets) == is_unseeded]
+
+    def limit_unseeded_templates(self) -> None:
+        """Stop those above `MAX_STARTED_COUNT`: expired ones, users' earlier ones, then those that came last."""
+        while len(keys := self.list_keys(is_unseeded=True)) > MAX_STARTED_COUNT:
+            templates, now = {key: self._starts[key].result().templates for key in keys}, time.monotonic()
+            users = {key.user for key in sorted(keys, key=lambda key: templates[key].created_at)[MAX_STARTED_COUNT:]}
+            latest_keys = {key.user: key for key in keys}.values()
+            expired = [key for key in keys if now - templates[key].used_at > MAX_UNUSED_SECONDS]
+            unused = [key for key in keys if now - templates[key].used_at > MIN_UNUSED_SECONDS]
+            superseded = [key for key in unused if key not in latest_keys]
+            if not self.evict_templates([*expired, *superseded, *(key for key in unused if key.user in users)]):
+                return
+
+    def evict_templates(self, keys: Iterable[EnvironmentKey]) -> bool:
+        """Stop the first of these started environments that is not in use, or return False if there is none."""
+        for key in keys:
+            if not (started := self._starts[key].result()).templates.is_in_use:
                 del self._starts[key]
                 self._evictions.add(eviction := asyncio.create_task(started.resources.aclose()))
                 eviction.add_done_callback(self._evictions.discard)
@@ -104,7 +129,7 @@ class EnvironmentTemplates:
                 cache_directory = str(writable_directory / f"cache{key.hash_secret.hex()}")
                 environment = UserEnvironment(key.user, prefix, writable_directory, cache_directory)
                 resources.callback(remove_directory, cache_directory)
-            while not await self._is_within_limits() and self.evict_templates():
+            while self.evict_templates(await self._list_replaceable_keys(key)):
                 await asyncio.wait(self._evictions)
             templates = Templates(self._settings, environment, key.hash_secret)
             resources.push_async_callback(templates.close)
@@ -114,5 +139,9 @@ class EnvironmentTemplates:
                 raise _TemplateStartError(*error.args) from None
             return _Started(templates, resources.pop_all())
 
-    async def _is_within_limits(self) -> bool:
-        return await self._store.evict_environments() and len(self._list_started()) < MAX_STARTED_COUNT
+    async def _list_replaceable_keys(self, key: EnvironmentKey) -> list[EnvironmentKey]:
+        """Return no keys if the environment `key` can start within the limits of the disk and of the count."""
+        if key.lock and not await self._store.evict_environments():
+            return [other for other in self._list_started() if other.lock]
+        keys = self.list_keys(is_unseeded=False)
+        return keys if key.hash_secret in self._shared_secrets and len(keys) >= MAX_STARTED_COUNT else []

@@ -16,7 +16,7 @@ from livehist.system.directory_removal import remove_directory
 from livehist.system.hash_secret import can_set_hash_secret
 from livehist.tasks import run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
-from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
+from livehist.worker.executors.environments import MIN_UNUSED_SECONDS, EnvironmentKey, EnvironmentTemplates
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.templates import TemplateProcess, Templates
 
@@ -47,7 +47,7 @@ class ExecutorLauncher:
     ) -> None:
         self._template_hash_secret = _normalize_secret(template_hash_secret)
         self.templates = Templates(settings, hash_secret=self._template_hash_secret)
-        self.environments = EnvironmentTemplates(settings, environment_store)
+        self.environments = EnvironmentTemplates(settings, environment_store, self._template_hash_secret)
         self._code_store = code_store
         self._trusted_users = trusted_users
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
@@ -61,6 +61,7 @@ class ExecutorLauncher:
         self._code_store.clear()
         await run_all(self._add_spare() for _ in range(self._spare_count))
         self.start_task(self._replace_spares(can_start_spare))
+        self.start_task(self._limit_unseeded_templates())
         if preloads_coffea and "coffea" in get_profile() and can_start_spare():
             self.start_task(self.templates.get_template(COFFEA_LIBRARIES))
 
@@ -114,12 +115,17 @@ class ExecutorLauncher:
         executor.close()
         self.start_task(_remove_executor(executor))
 
+    def evict_unseeded_templates(self) -> bool:
+        """End the unused templates of one client process. They go before any other process when memory is short."""
+        return self.environments.evict_templates(self.environments.list_keys(is_unseeded=True))
+
     def evict_process(self) -> bool:
         """End a spare or an unused template, or return False if there is none."""
         if spare := self._take_spare():
             self._assigned = [*self._assigned, spare]
             self.discard_executor(spare)
-        return spare is not None or self.templates.evict_template() or self.environments.evict_templates()
+        keys = self.environments.list_keys(is_unseeded=False)
+        return spare is not None or self.templates.evict_template() or self.environments.evict_templates(keys)
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """`close` cancels the task before it stops the templates."""
@@ -173,6 +179,11 @@ class ExecutorLauncher:
                     logger.warning("cannot start a spare executor: %s", error)
                     await asyncio.sleep(RETRY_DELAY_SECONDS)
 
+    async def _limit_unseeded_templates(self) -> None:
+        while True:
+            await asyncio.sleep(MIN_UNUSED_SECONDS)
+            self.environments.limit_unseeded_templates()
+
     async def _fork_executor(self, template: TemplateProcess, *, is_spare: bool) -> ExecutorProcess:
         executor = ExecutorProcess(template)
         try:
@@ -189,7 +200,9 @@ def _normalize_secret(hash_secret: bytes) -> bytes:
 
 
 def _get_environment_key(key: CodeKey) -> EnvironmentKey:
-    return EnvironmentKey(key[0], key[1].requirements, _normalize_secret(key[1].hash_secret))
+    """All users share the templates that have the seed 0 and the node's packages."""
+    lock, hash_secret = key[1].requirements, _normalize_secret(key[1].hash_secret)
+    return EnvironmentKey(key[0] if lock or hash_secret else "", lock, hash_secret)
 
 
 async def _remove_executor(executor: ExecutorProcess) -> None:

@@ -405,7 +405,9 @@ class ExecutorPool:
         return self._launcher.environments.count_bytes()
 
     def _evict_idle_process(self) -> bool:
-        return self._idle.evict_executor() or self._launcher.evict_process()
+        return (
+            self._launcher.evict_unseeded_templates() or self._idle.evict_executor() or self._launcher.evict_process()
+        )
 
     def _trim_idle_executors(self) -> None:
         free_slot_count = self._slot_count - sum(not run.is_suspended for run in self._runs)

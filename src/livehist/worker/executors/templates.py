@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -102,6 +103,7 @@ class Templates:
         self, settings: protocol.TemplateSettings, environment: UserEnvironment | None = None, hash_secret: bytes = b""
     ) -> None:
         self.isolation: str | None = None  # The mechanism that hides paths, known once a template has started.
+        self.created_at = self.used_at = time.monotonic()
         self._settings = settings
         self._environment = environment
         self._interpreter_arguments = build_interpreter_arguments(hash_secret) if hash_secret else []
@@ -126,6 +128,7 @@ class Templates:
 
         If a template has all `COFFEA_LIBRARIES`, it serves every coffea analysis, or is forked for further libraries.
         """
+        self.used_at = time.monotonic()
         is_preloaded = COFFEA_LIBRARIES in self._template_by_libraries or self._locks[COFFEA_LIBRARIES].locked()
         if is_preloaded and "coffea" in libraries:
             libraries |= COFFEA_LIBRARIES
@@ -228,7 +231,7 @@ class Templates:
         async with template.kill_on_timeout(START_TIMEOUT_SECONDS):
             await template.channel.send(settings)
             self.isolation = (await template.channel.receive(protocol.TemplateReady))[0].isolation
-        template.byte_count = sum(measure_process_memory(process.pid) or ())
+        template.byte_count, self.used_at = sum(measure_process_memory(process.pid) or ()), time.monotonic()
         return template
 
     async def _fork_template(self, libraries: frozenset[str]) -> TemplateProcess:
