@@ -57,7 +57,9 @@ class Workload:
 
     The k-th site has a share of the files proportional to `k ** -site_skew`, and likewise the k-th disk of a site.
     The last `slow_worker_count` workers are 20 times slower. A slow disk has a twentieth of the rate that a slot needs.
-    `is_round_robin` gives every disk the same number of first replicas.
+    `is_round_robin` gives every disk the same number of first replicas. `throttled_fraction` of the workers run at
+    `throttled_speed`, and the last site's at `last_site_speed`. With `is_serving_slowed`, a worker's speed also applies
+    to its file service, as when its hypervisor takes the time.
     """
 
     workers_per_site: int = 10
@@ -73,6 +75,11 @@ class Workload:
     slow_worker_count: int = 0
     has_slow_disk: bool = False
     is_round_robin: bool = False
+    disk_bytes_per_second: float = DISK_BYTES_PER_SECOND
+    throttled_fraction: float = 0.0
+    throttled_speed: float = 0.25
+    last_site_speed: float = 1.0
+    is_serving_slowed: bool = False
 
 
 class Analysis(NamedTuple):
@@ -127,6 +134,7 @@ class Model:
         self.files = []
         self.factor_by_file = {}
         self.speed_by_worker = dict.fromkeys(self.workers, 1.0)
+        self.serving_speed_by_worker = dict.fromkeys(self.workers, 1.0)
         self.disk_rates = dict.fromkeys(self.workers, DISK_BYTES_PER_SECOND)
         self.analysis_by_query = {}
         self.transfer_seconds_by_worker = Counter()
@@ -144,8 +152,9 @@ class Model:
         if source is reader:
             return time
         seconds = FILE_SERVICE_CALL_SECONDS + byte_count / FILE_SERVICE_BYTES_PER_SECOND
-        self.transfer_seconds_by_worker.update({root: seconds, reader.name: seconds})
-        time = self.occupy_resource(("file service", root), time, seconds)
+        source_seconds, reader_seconds = (seconds / self.serving_speed_by_worker[name] for name in (root, reader.name))
+        self.transfer_seconds_by_worker.update({root: source_seconds, reader.name: reader_seconds})
+        time = self.occupy_resource(("file service", root), time, source_seconds)
         if is_cross_site := source.site != reader.site:
             time = self.occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
         round_trip_count = REMOTE_ROUND_TRIP_COUNT if byte_count else 1
@@ -165,6 +174,13 @@ def _build_model(workload, seed):
         name: _draw_factor(rng, workload.speed_sigma) / (SLOWDOWN_FACTOR if index < workload.slow_worker_count else 1)
         for index, name in enumerate(reversed(model.workers))
     }
+    for name in rng.sample(list(model.workers), round(workload.throttled_fraction * len(model.workers))):
+        model.speed_by_worker[name] *= workload.throttled_speed
+    for name in list(model.workers)[-workload.workers_per_site :]:
+        model.speed_by_worker[name] *= workload.last_site_speed
+    if workload.is_serving_slowed:
+        model.serving_speed_by_worker = model.speed_by_worker
+    model.disk_rates = dict.fromkeys(model.workers, workload.disk_bytes_per_second)
     if workload.has_slow_disk:
         model.disk_rates[max(model.workers)] = workload.bytes_per_chunk / workload.chunk_seconds / SLOWDOWN_FACTOR
     return model

@@ -5,10 +5,10 @@ Every result's checksum is checked. journal/scheduling-model.md has the cost mod
 
 import argparse
 import asyncio
-import dataclasses
 import functools
 import itertools
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 
 from benchmarks.faults import format_range
 from benchmarks.virtual_cluster import QUERY_TIMEOUT_SECONDS, Workload, simulate_query
@@ -33,6 +33,18 @@ HEAVY = Workload(
     speed_sigma=0.2,
     is_round_robin=True,
 )
+SCAN = Workload(  # 33 files per worker with two replicas each. Sending a chunk costs more than processing it.
+    file_count=2000,
+    chunk_seconds=0.9,
+    bytes_per_chunk=125_000_000,
+    result_bytes=20_000_000,
+    replica_fraction=1.0,
+    cost_sigma=0.1,
+    speed_sigma=0.2,
+    is_round_robin=True,
+    disk_bytes_per_second=2e9,
+    is_serving_slowed=True,
+)
 UNEVEN = {"site_skew": 0.5, "disk_skew": 0.5, "cost_sigma": 0.7, "speed_sigma": 0.4}
 WORKLOADS = {
     "even": Workload(),
@@ -48,6 +60,13 @@ WORKLOADS = {
     "mixed-heavy": Workload(**UNEVEN, file_count=2000, chunk_seconds=2.0),
     "mixed-large-result": Workload(**UNEVEN, result_bytes=20_000_000),
     "mixed-large-reads": Workload(**UNEVEN, bytes_per_chunk=10_000_000),
+    "scan": SCAN,
+    "scan-throttled": replace(SCAN, throttled_fraction=0.05),
+    "scan-throttled-small-reads": replace(SCAN, throttled_fraction=0.05, bytes_per_chunk=20_000_000),
+    "scan-half-replicated": replace(SCAN, throttled_fraction=0.05, replica_fraction=0.5),
+    "scan-slow-site": replace(SCAN, last_site_speed=0.7),
+    "scan-slow-disk": replace(SCAN, has_slow_disk=True),
+    "scan-480": replace(SCAN, workers_per_site=80, file_count=16_000, chunk_seconds=3.6, bytes_per_chunk=500_000_000),
 }
 
 
@@ -76,9 +95,9 @@ CASES = {
     "large-result-paused-worker": (LARGE_RESULT, pause_worker),
     "large-result": (LARGE_RESULT, None),
     "large-result-slow-link": (LARGE_RESULT, throttle_link),
-    "heavy-60": (dataclasses.replace(HEAVY, workers_per_site=10, file_count=2000), None),
+    "heavy-60": (replace(HEAVY, workers_per_site=10, file_count=2000), None),
     "heavy": (HEAVY, None),
-    "heavy-uneven-sites": (dataclasses.replace(HEAVY, is_round_robin=False, site_skew=0.3), None),
+    "heavy-uneven-sites": (replace(HEAVY, is_round_robin=False, site_skew=0.3), None),
     "heavy-restart": (HEAVY, functools.partial(restart_nodes, 10, 1.0)),
     "heavy-late-restart": (HEAVY, functools.partial(restart_nodes, 10, 15.0)),
     "heavy-one-site-restart": (HEAVY, functools.partial(restart_nodes, 1, 15.0)),
