@@ -2,13 +2,14 @@
 
 from pyroaring import BitMap
 
+from livehist.control.capacity import Capacity
 from livehist.control.commands import Send
 from livehist.control.uplink import Uplink
-from livehist.model.capacity import Capacity
 from livehist.model.chunks import ChunkPlan
 from livehist.model.control_messages import Directive
 from livehist.model.files import FileRecord
 from livehist.model.job_directives import Estimate, JobDirective
+from livehist.model.members import Member
 from livehist.model.queries import Code, Job, QueryOptions
 from livehist.scheduling.constants import CHUNK_OVERHEAD_EVENTS
 
@@ -28,11 +29,23 @@ def build_estimate(chunk_seconds):
     return Estimate(chunk_seconds / CHUNK_WEIGHT, 0.0, is_measured=True)
 
 
+def build_member(name, slot_count=0, incarnation="first", **fields):
+    """Return a member of the site "site", whose address is its name."""
+    return Member(name, "site", name or "site", incarnation, slot_count, **fields)
+
+
+def build_capacity(*members):
+    capacity = Capacity()
+    for member in members:
+        capacity.add_member(member)
+    return capacity
+
+
 class FakeChild:
     """`name` is also its address and its storage root. `assigned` has every chunk that `machine` has given it."""
 
     def __init__(self, machine, name, slot_count=1):
-        self.uplink = Uplink(name, name, name, Capacity("site", {name: slot_count}, {name: [name]}))
+        self.uplink = Uplink(name, build_member(name, slot_count, roots=(name,)))
         self.assigned = BitMap()
         self._machine = machine
         for _ in ("handshake", "attachment"):

@@ -9,16 +9,17 @@ from typing import Generic, Protocol, TypeVar
 
 from pyroaring import BitMap
 
+from livehist.control.capacity import Capacity
 from livehist.control.commands import Send
 from livehist.control.directive_budget import DirectiveBudget
 from livehist.control.job_errors import isolate_job_errors
 from livehist.control.ledger import Ledger
-from livehist.model.capacity import Capacity
 from livehist.model.codec import encode
 from livehist.model.control_messages import Directive, Report
 from livehist.model.job_directives import Assignment, JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
@@ -42,7 +43,7 @@ J = TypeVar("J", bound=ScheduledJob)
 
 @dataclass(slots=True)
 class Child:
-    """`report` is its latest, with the unchanged job reports filled in.
+    """`report` is its latest, with the unchanged job reports filled in. `member` describes the child itself.
 
     `job_ids` are the jobs in which it is a holder, the least recently reconciled first. Its next directive covers
     `dirty_job_ids` and builds on directive `base_sequence`. A job is reconciled when the child acknowledges the
@@ -54,9 +55,9 @@ class Child:
     name: str
     report: Report
     last_received_at: float
-    capacity: Capacity
     attachment_sequence: int
-    slot_count: int = 0
+    member: Member
+    capacity: Capacity = field(default_factory=Capacity)
     acknowledged_sequence: int = 0
     job_ids: dict[str, None] = field(default_factory=dict)
     dirty_job_ids: dict[str, None] = field(default_factory=dict)
@@ -68,8 +69,8 @@ class Child:
     budget: DirectiveBudget = field(default_factory=DirectiveBudget)
 
     @property
-    def active_worker_count(self) -> int:
-        return sum(map(bool, self.capacity.slots_by_worker.values()))
+    def slot_count(self) -> int:
+        return self.capacity.slot_count
 
     def is_lost(self, now: float) -> bool:
         """Return whether its reports or its directives have stopped arriving."""
@@ -109,7 +110,7 @@ class Parent(ABC, Generic[J]):
             self._unattached.append(report)
             return []
         self._schedule_directive(child.name)
-        if report.capacity is None and report.sequence > previous_sequence + 1:
+        if not report.is_snapshot and report.sequence > previous_sequence + 1:
             child.base_sequence = self._sequence  # Requests a snapshot.
             return []
         changed_job_ids = _complete_report(report, child.report)
@@ -117,11 +118,12 @@ class Parent(ABC, Generic[J]):
         child.budget.acknowledge_directive(report.acknowledged_sequence)
         if report.acknowledged_sequence >= child.awaited_sequence:
             child.awaited_since = math.inf
-        if report.capacity is not None:
+        if report.is_snapshot:
             child.base_sequence = 0
             changed_job_ids += child.job_ids
-            if report.capacity != child.capacity:
-                self._set_capacity(child, report.capacity)
+        if report.members or report.removed_members:
+            for previous, current in child.capacity.iter_changes(report):
+                self._change_member(child, previous, current)
         self._reconcile_jobs(child, changed_job_ids, now)
         job_events = [
             item for item in report.job_events if item.sequence > previous_sequence and item.job_id in self.jobs
@@ -195,22 +197,29 @@ class Parent(ABC, Generic[J]):
         """
         replaced = self.children.get(report.name)
         min_sequence = self._removal_sequence if replaced is None else replaced.attachment_sequence
-        if report.capacity is None or report.acknowledged_sequence < min_sequence:
+        if not report.is_snapshot or report.acknowledged_sequence < min_sequence:
             return None
         if replaced is not None:
             self._remove_child(replaced)
-        child = self.children[report.name] = Child(report.name, report, now, Capacity("", {}, {}), self._sequence)
+        member = Member(report.name, "", report.address, report.incarnation)  # Until the snapshot has been applied.
+        child = self.children[report.name] = Child(report.name, report, now, self._sequence, member)
         return child
 
-    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
-        slot_count = sum(capacity.slots_by_worker.values())
-        self.slot_count += slot_count - child.slot_count
-        child.capacity, child.slot_count = capacity, slot_count
+    def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
+        self.slot_count -= child.slot_count
+        if previous is not None:
+            child.capacity.remove_member(previous)
+        if current is not None:
+            child.capacity.add_member(current)
+            if current.address == child.report.address:
+                child.member = current
+        self.slot_count += child.slot_count
 
     def _remove_child(self, child: Child) -> None:
         for job_id in child.job_ids:
             self.jobs[job_id].ledger.remove_holder(child.name)
-        self._set_capacity(child, Capacity("", {}, {}))
+        for member in list(child.capacity.members.values()):
+            self._change_member(child, member, None)
         self._job_directives.pop(child.name, None)
         self._due_children.pop(child.name, None)
         del self.children[child.name]
@@ -309,7 +318,7 @@ class Parent(ABC, Generic[J]):
 
 def _complete_report(report: Report, previous: Report) -> list[str]:
     """Move the unchanged job reports from `previous` to `report`, and return the IDs that `report` listed."""
-    if report.capacity is not None:
+    if report.is_snapshot:
         return list(report.job_reports)
     changed, report.job_reports = report.job_reports, previous.job_reports
     report.job_reports.update(changed)

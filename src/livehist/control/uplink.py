@@ -6,10 +6,10 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
-from livehist.model.capacity import Capacity
 from livehist.model.control_messages import Directive, Report
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.queries import ChunkFailure
 
 MAX_UNACKNOWLEDGED_EVENTS = 1000
@@ -23,9 +23,12 @@ MIN_STALL_SECONDS = 2.0  # A gap between directives, of several heartbeats.
 
 
 class Uplink:
-    """Reduces reports to their changes, filters stale directives, and sends a snapshot after any loss."""
+    """Reduces reports to their changes, filters stale directives, and sends a snapshot after any loss.
 
-    def __init__(self, name: str, address: str, incarnation: str, capacity: Capacity) -> None:
+    `member` describes the child itself.
+    """
+
+    def __init__(self, name: str, member: Member) -> None:
         self.name = name
         self.parent_address = ""
         self.parent_incarnation = ""
@@ -33,9 +36,10 @@ class Uplink:
         self.last_received_at = -math.inf
         self.reported_at = -math.inf
         self.needs_snapshot = True
-        self._address = address
-        self._incarnation = incarnation
-        self._capacity = capacity
+        self._address = member.address
+        self._incarnation = member.incarnation
+        self._members = {member.name: member}
+        self._changed_member_names: dict[str, None] = {}
         self._is_synchronized = False  # No directive has been missed since the last one that answered a snapshot.
         self._job_reports: dict[str, JobReport] = {}
         self._directive_received_at = self._stall_ended_at = -math.inf
@@ -55,9 +59,12 @@ class Uplink:
         """Return whether no directives arrive, or they have only just resumed."""
         return now - self._directive_received_at > MIN_STALL_SECONDS or now - self._stall_ended_at < MIN_STALL_SECONDS
 
-    def set_capacity(self, capacity: Capacity) -> None:
-        self._capacity = capacity
-        self.needs_snapshot = True
+    def set_member(self, member: Member) -> None:
+        self._members[member.name], self._changed_member_names[member.name] = member, None
+
+    def remove_member(self, name: str) -> None:
+        del self._members[name]
+        self._changed_member_names[name] = None
 
     def add_events(self, events: JobEvents) -> None:
         if self._character_count > self._max_character_count:
@@ -91,6 +98,7 @@ class Uplink:
             for job_id in sorted(self._new_events.keys() - other_job_ids)
         ]
         self._sent_events.extend(new_events)
+        member_names, self._changed_member_names = self._members if is_snapshot else self._changed_member_names, {}
         return Report(
             name=self.name,
             address=self._address,
@@ -103,7 +111,9 @@ class Uplink:
             removed_job_ids=removed_job_ids,
             job_events=list(self._sent_events) if is_snapshot else new_events,
             busy_slot_count=busy_slot_count,
-            capacity=self._capacity if is_snapshot else None,
+            is_snapshot=is_snapshot,
+            members=[self._members[name] for name in member_names if name in self._members],
+            removed_members=[name for name in member_names if name not in self._members],
         )
 
     def _update_character_limit(self, now: float) -> None:

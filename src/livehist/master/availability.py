@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
+from livehist.master.topology import Topology
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
@@ -25,6 +26,7 @@ MAX_RETRY_SECONDS = 8.0
 MAX_REASON_COUNT = 1000
 MAX_REASON_LENGTH = 1000
 MAX_EXPLAINED_CHUNKS = 20_000  # The others get a general reason.
+REPLICAS_PER_LOCATED_CHUNK = 4  # Locating one chunk by itself costs as much as this many replicas do among all.
 
 _ChunksByReplicaAndSite = defaultdict[str, defaultdict[str, BitMap]]
 
@@ -126,19 +128,21 @@ class Availability:
             self.unstartable_sites ^= {site}
             self._topology_version = None
 
-    def update_readable_chunks(
-        self, sites: Mapping[str, Child], topology_version: int, remaining: BitMap, now: float
-    ) -> None:
+    def update_readable_chunks(self, topology: Topology, remaining: BitMap, now: float) -> None:
         if self._is_retry_due(remaining, now):
             self._start_retry(now)
-        if topology_version == self._topology_version:
+        self._worker_count = topology.count_workers()
+        if topology.version == self._topology_version:
             return
-        self._topology_version = topology_version
-        previous_replicas = self._reachable_replicas
-        blocked = self._plan.all_chunks - self._locate_chunks(sites)
+        roots, self._topology_version = topology.list_changed_roots(self._topology_version), topology.version
+        if roots is not None and self._plan.chunks_by_replica.keys().isdisjoint(roots):
+            return
+        chunks, chunks_by_replica = self._select_changed_chunks(roots)
+        previous_replicas = self._reachable_replicas.intersection(chunks_by_replica)
+        blocked = (self.blocked | chunks) - self._locate_chunks(topology.sites, chunks, chunks_by_replica)
         affected = blocked - self.blocked
         for replica in previous_replicas - self._reachable_replicas:
-            affected |= blocked & self._plan.chunks_by_replica[replica]
+            affected |= blocked & chunks_by_replica[replica]
         if affected.intersect(remaining):
             self.blocked_since = now
         self.blocked = blocked
@@ -196,7 +200,7 @@ class Availability:
         """
         index, replica = failure.chunk_index, failure.replica
         self._final_failure_counts[index, replica, site.name] += 1
-        attempt_count = min(READER_COUNT, site.active_worker_count) + (not is_url(replica))
+        attempt_count = min(READER_COUNT, site.capacity.active_worker_count) + (not is_url(replica))
         slow_count = self._slow_failure_counts[index, replica] if is_slow else 0
         return max(slow_count, self._final_failure_counts[index, replica, site.name]) >= attempt_count
 
@@ -209,7 +213,7 @@ class Availability:
         site_limit = MAX_OVERSIZED_COUNT // max(1, len(self.local_by_site)) * failure.is_oversized
         if len(sites) >= max(MAX_CRASH_COUNT, min(MAX_OVERSIZED_COUNT, self._worker_count) * failure.is_oversized):
             self.abandoned.add(index)
-        elif sites.count(site.name) >= min(max(MAX_CRASH_COUNT - 1, site_limit), site.active_worker_count):
+        elif sites.count(site.name) >= min(max(MAX_CRASH_COUNT - 1, site_limit), site.capacity.active_worker_count):
             self._crashed_by_site[site.name].add(index)
 
     def _select_replicas(self, chunk: Chunk, site: str) -> tuple[str, ...]:
@@ -240,36 +244,50 @@ class Availability:
         for excluded in self._iter_exclusions():
             excluded.difference_update(self.blocked)
 
-    def _locate_chunks(self, sites: Mapping[str, Child]) -> BitMap:
-        """Recompute where chunks can be read, and return those that have a reachable replica with no failure.
+    def _select_changed_chunks(self, roots: list[str] | None) -> tuple[BitMap, dict[str, BitMap]]:
+        """Return the chunks on `roots`, in total and by each of their replicas, or all chunks if that is cheaper."""
+        all_by_replica = self._plan.chunks_by_replica
+        chunks = BitMap().union(*(all_by_replica[root] for root in roots or () if root in all_by_replica))
+        if roots is None or REPLICAS_PER_LOCATED_CHUNK * len(chunks) > len(all_by_replica):
+            return self._plan.all_chunks, all_by_replica
+        replicas = {replica for chunk in self._plan.build_chunks(chunks) for replica in chunk.file.replicas}
+        return chunks, {replica: all_by_replica[replica] & chunks for replica in replicas}
 
-        This runs for every job whenever a worker attaches or leaves, so it avoids a Python loop over all replicas.
-        """
-        replicas = self._plan.chunks_by_replica.keys()
+    def _locate_chunks(
+        self, sites: Mapping[str, Child], chunks: BitMap, chunks_by_replica: dict[str, BitMap]
+    ) -> BitMap:
+        """Recompute where `chunks` can be read, and return those that have a reachable replica with no failure."""
+        replicas = chunks_by_replica.keys()
+        urls = replicas & self._urls
         replicas_by_site = {
-            name: (replicas & site.capacity.servers_by_root.keys()) | self._urls for name, site in sites.items()
+            name: (replicas & site.capacity.servers_by_root.keys()) | urls for name, site in sites.items()
         }
         working_sites = [name for name, site in sites.items() if site.slot_count]
-        self._worker_count = sum(len(site.capacity.slots_by_worker) for site in sites.values())
         readers = [name for name in working_sites if name not in self.unstartable_sites] or working_sites
         replicas_by_reader = {name: replicas_by_site[name] for name in readers}
-        reachable = self._reachable_replicas = set[str]().union(*replicas_by_site.values() if working_sites else ())
-        usable = _subtract_chunks(
-            self._plan.chunks_by_replica, self._intersect_readers(self._excluded, replicas_by_reader)
-        )
-        healthy = self.readable = self._unite_chunks(usable, reachable)
+        reachable = set[str]().union(*replicas_by_site.values() if working_sites else ())
+        self._reachable_replicas.difference_update(replicas)
+        self._reachable_replicas |= reachable
+        usable = _subtract_chunks(chunks_by_replica, self._intersect_readers(self._excluded, replicas_by_reader))
+        healthy = readable = self._unite_chunks(usable, reachable)
         if failed := self._intersect_readers(self._failed, replicas_by_reader):
             healthy = self._unite_chunks(_subtract_chunks(usable, failed), reachable)
         slow_roots = reachable.intersection(itertools.chain(*self._slow_roots_by_site.values()))
         fast = self._unite_chunks(usable, reachable - slow_roots if slow_roots else ())
-        usable = self._usable_by_replica = _subtract_chunks(usable, dict.fromkeys(slow_roots, fast))
-        self.local_by_site, self.excluded_by_site = {}, {}
+        usable = _subtract_chunks(usable, dict.fromkeys(slow_roots, fast))
+        local_by_site, excluded_by_site = {}, {}
         for name in working_sites:
             exclusions = {replica: by_site[name] for replica, by_site in self._excluded.items() if by_site[name]}
             usable_here = _subtract_chunks(usable, exclusions)
-            self.local_by_site[name] = self._unite_chunks(usable_here, replicas_by_site[name])
-            readable_here = self._unite_chunks(usable_here, reachable) if exclusions else self.readable
-            self.excluded_by_site[name] = self.readable - readable_here
+            local_by_site[name] = self._unite_chunks(usable_here, replicas_by_site[name])
+            excluded_by_site[name] = readable - (self._unite_chunks(usable_here, reachable) if exclusions else readable)
+        self.readable = (self.readable - chunks) | readable
+        if chunks is self._plan.all_chunks:
+            self._usable_by_replica, self.local_by_site, self.excluded_by_site = usable, local_by_site, excluded_by_site
+        else:
+            _replace_chunks(self._usable_by_replica, chunks, usable)
+            _replace_chunks(self.local_by_site, chunks, local_by_site)
+            _replace_chunks(self.excluded_by_site, chunks, excluded_by_site)
         self._exclude_crashed_chunks(readers)
         return healthy
 
@@ -314,3 +332,8 @@ def _trim_file(file: FileRecord, replicas: tuple[str, ...]) -> FileRecord:
 def _subtract_chunks(chunks_by_replica: dict[str, BitMap], removed: Mapping[str, BitMap]) -> dict[str, BitMap]:
     shared = chunks_by_replica.keys() & removed.keys()
     return chunks_by_replica | {replica: chunks_by_replica[replica] - removed[replica] for replica in shared}
+
+
+def _replace_chunks(bitmaps: dict[str, BitMap], chunks: BitMap, replacements: Mapping[str, BitMap]) -> None:
+    for key, replacement in replacements.items():
+        bitmaps[key] = (bitmaps[key] - chunks) | replacement

@@ -208,7 +208,7 @@ class ClientService:
         for name, site in self._machine.children.items():
             roots = [root for root in site.capacity.servers_by_root if not is_derived_root(root)]
             sites[name] = messages.SiteStatus(
-                name, True, site.capacity.slots_by_worker, site.report.busy_slot_count, roots
+                name, True, dict(site.capacity.slots_by_worker), site.report.busy_slot_count, roots
             )
         for status in sites.values():
             status.lost_workers = self._workers.list_lost_workers(status.name)

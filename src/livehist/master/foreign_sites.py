@@ -40,7 +40,7 @@ class ForeignSites:
             logger.error("%s", reasons[node])
         if reasons:
             self._reasons_by_site[report.name] = reasons
-        if reasons or (report.capacity and report.capacity.slots_by_worker):
+        if reasons or any(member.name for member in report.members):
             self._has_evidence.set()
         return cluster_id.startswith(report.cluster_id)
 

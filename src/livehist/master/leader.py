@@ -114,7 +114,6 @@ class Leader:
             self._machine,
             DownloadService(self.catalog, self._table, self._derived, self._stores),
         )
-        self._topology_version = 0
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
     @property
@@ -247,11 +246,9 @@ class Leader:
         machine.tick(now)
         self._execute_commands()
         sites = machine.children.values()
-        if self._topology_version != machine.topology_version:
-            self._topology_version = machine.topology_version
-            self.tasks.spawn(
-                self.catalog.remember_roots([root for site in sites for root in site.capacity.servers_by_root])
-            )
+        member_changes = machine.take_member_changes()
+        if roots := [root for change in member_changes if change.current for root in change.current.roots]:
+            self.tasks.spawn(self.catalog.remember_roots(roots))
         busy_slot_count = sum(site.report.busy_slot_count for site in sites)
         in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in machine.flush_schedules.values())
         metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, in_flight_bytes)

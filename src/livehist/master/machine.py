@@ -17,12 +17,13 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
 from livehist.master.startup_errors import StartupErrors
-from livehist.model.capacity import Capacity
+from livehist.master.topology import MemberChange, Topology
 from livehist.model.chunks import Chunk
 from livehist.model.control_messages import Report
 from livehist.model.job_directives import Assignment, JobDirective
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.grants import concentrate_grant, select_grant
@@ -77,7 +78,8 @@ class MasterMachine(Parent[ClusterJob]):
         super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
         self.may_time_out = True  # False while another master may reach sites that this one does not.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
-        self.topology_version = 0
+        self._topology = Topology(self.children)
+        self._member_changes: list[MemberChange] = []
         self._term = term
         self._sites_without_report = set(site_names)  # Emptied after `ADOPTION_SECONDS`.
         self._unattached_sites = set(site_names)  # Those that have not reported in this term.
@@ -178,14 +180,32 @@ class MasterMachine(Parent[ClusterJob]):
         commands, self._commands = self._commands, []
         return [*commands, *directives]
 
-    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
-        if child.capacity.slots_by_worker.keys() - capacity.slots_by_worker.keys():
-            text = f"failover: {child.name} lost workers" if capacity.site else f"failover: {child.name} was lost"
-            for job_id in child.job_ids:
-                self._record_stage(self.jobs[job_id], text)
-        super()._set_capacity(child, capacity)
-        self.topology_version += 1
+    def take_member_changes(self) -> list[MemberChange]:
+        changes, self._member_changes = self._member_changes, []
+        return changes
+
+    def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
+        roots = [root for member in (previous, current) if member for root in member.roots]
+        had_slots, was_served = bool(child.slot_count), {root: root in child.capacity.servers_by_root for root in roots}
+        super()._change_member(child, previous, current)
+        for root in was_served:
+            if was_served[root] != (root in child.capacity.servers_by_root):
+                self._topology.record_root_change(root)
+        if had_slots != bool(child.slot_count):
+            self._topology.record_site_change()
         self._priorities.slot_count = max(1, self.slot_count)
+        self._member_changes.append(MemberChange(child.name, previous, current))
+        if current is None and "" in child.capacity.members:  # The sub-master remains.
+            self._record_failover(child, f"failover: {child.name} lost workers")
+
+    def _remove_child(self, child: Child) -> None:
+        if child.capacity.slots_by_worker:
+            self._record_failover(child, f"failover: {child.name} was lost")
+        super()._remove_child(child)
+
+    def _record_failover(self, site: Child, text: str) -> None:
+        for job_id in site.job_ids:
+            self._record_stage(self.jobs[job_id], text)
 
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         self._sites_without_report.discard(child.name)
@@ -260,7 +280,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job.is_ending or not job.has_plan or self._sites_without_report:
             return False
         job.availability.record_progress(job.unfinished_count, job.ledger.owned, now)
-        job.availability.update_readable_chunks(self.children, self.topology_version, job.ledger.owned, now)
+        job.availability.update_readable_chunks(self._topology, job.ledger.owned, now)
         return True
 
     def _plan_job(self, job: ClusterJob, now: float) -> None:
@@ -346,7 +366,8 @@ class MasterMachine(Parent[ClusterJob]):
         ledger, availability = job.ledger, job.availability
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
-        if not availability.local_by_site and any(site.capacity.is_changing_sites for site in self.children.values()):
+        members = (member for site in self.children.values() for member in site.capacity.members.values())
+        if not availability.local_by_site and any(member.is_changing_sites for member in members):
             availability.blocked_since = now
             return
         is_missing = availability.confirm_missing(ledger.owned, self._get_timeout(job, now), now)

@@ -43,8 +43,10 @@ class _DrainRecord(Struct, frozen=True):
 
 
 def _build_record(site: Child, name: str) -> _WorkerRecord:
-    incarnation, names = site.capacity.incarnations_by_worker[name], site.capacity.workers_without_ptrace
-    return _WorkerRecord(RECORD_FORMAT_VERSION, site.name, incarnation=incarnation, forbids_ptrace=name in names)
+    member = site.capacity.members[name]
+    return _WorkerRecord(
+        RECORD_FORMAT_VERSION, site.name, incarnation=member.incarnation, forbids_ptrace=member.forbids_ptrace
+    )
 
 
 class WorkerTable:
@@ -91,7 +93,9 @@ class WorkerTable:
         """Lost workers count too, since all are lost for a moment after a change of the leader."""
         site_names = {record.site for record in self._records.values() if record.forbids_ptrace}
         lost_records = (self._records[name] for site in site_names for name in self.list_lost_workers(site))
-        is_attached = any(site.capacity.workers_without_ptrace for site in self._sites.values())
+        is_attached = any(
+            item.forbids_ptrace for site in self._sites.values() for item in site.capacity.members.values()
+        )
         return is_attached or any(record.forbids_ptrace for record in lost_records)
 
     async def drain_node(self, name: str) -> bool | None:
@@ -164,7 +168,7 @@ class WorkerTable:
         """Yield the workers that were unreachable when they were drained."""
         for site in self._sites.values():
             for name, slot_count in site.capacity.slots_by_worker.items():
-                if slot_count and self._is_draining(name, site.capacity.incarnations_by_worker[name]):
+                if slot_count and self._is_draining(name, site.capacity.members[name].incarnation):
                     yield site, name
 
     def _iter_restarted_submasters(self) -> Iterator[str]:

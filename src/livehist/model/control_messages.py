@@ -1,15 +1,15 @@
 """The control protocol between a parent and a child: master and sub-master, or sub-master and worker.
 
-A `Report` is heartbeat, pull and claim in one, and a `Directive` answers it. Each lists the jobs that have changed
-since the previous one. Both are numbered, and a receiver ignores any that is older than one it has seen, so duplication
-and reordering become loss. A loss in either direction is repaired by a snapshot: a report and its directive that list
-every job.
+A `Report` is heartbeat, pull and claim in one, and a `Directive` answers it. Each lists the jobs and members that
+have changed since the previous one. Both are numbered, and a receiver ignores any that is older than one it has seen,
+so duplication and reordering become loss. A loss in either direction is repaired by a snapshot: a report and its
+directive that list all of them.
 """
 
-from livehist.model.capacity import Capacity
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.message import Message
 
 CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-master or a worker.
@@ -18,8 +18,8 @@ CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-mast
 class Report(Message):
     """`acknowledged_sequence` is that of the last directive applied, which came from `parent_incarnation`.
 
-    A report with `capacity` is a snapshot, whose `job_reports` lists every job. In any other, a job that is neither
-    there nor in `removed_job_ids` is unchanged.
+    If it `is_snapshot`, `job_reports` lists every job, and `members` the sender and every worker below it. Otherwise a
+    job or a member that is neither listed nor removed is unchanged.
     `partials` has small encoded partials by job ID. The child keeps each until it is accepted, claimed or revoked.
     `executor_job_ids` are the jobs for which a worker has executors. The parent replies with those that have ended.
     `cluster_id` is that of the first directive that the child ever got. A parent with another one ignores it.
@@ -38,7 +38,9 @@ class Report(Message):
     removed_job_ids: list[str] = []
     job_events: list[JobEvents] = []
     busy_slot_count: int = 0
-    capacity: Capacity | None = None
+    is_snapshot: bool = False
+    members: list[Member] = []
+    removed_members: list[str] = []
     partials: dict[str, bytes] = {}
     executor_job_ids: list[str] = []
     cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.

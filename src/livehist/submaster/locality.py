@@ -6,26 +6,29 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
-from livehist.model.capacity import Capacity
 from livehist.model.chunks import Chunk
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
+from livehist.model.members import Member
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import hash_pairs
 from livehist.submaster.site_job import SiteJob
 
 
 class Locality:
-    """`own_capacity` has the roots of the sub-master. It serves those that no attached worker does."""
+    """The `submaster` serves those of its roots that no attached worker does."""
 
-    def __init__(self, own_capacity: Capacity) -> None:
+    def __init__(self, submaster: Member) -> None:
         self.workers_by_root: dict[str, dict[str, Child]] = {}
-        self._own_capacity = own_capacity
+        self._submaster = submaster
         self._worker_keys: dict[str, int] = {}  # By name, for rendezvous hashing.
-        self._rankings: dict[str, list[str]] = {}  # By storage root: all workers, its partners first.
+        self._key_array: NDArray[np.uint32] | None = None  # The values of `_worker_keys`, and their names.
+        self._names: list[str] = []
+        self._rankings: dict[str, list[str]] = {}  # By storage root: its first partners, in order.
 
     def add_worker(self, worker: Child) -> None:
         if worker.slot_count:
@@ -35,7 +38,7 @@ class Locality:
 
     def remove_worker(self, worker: Child) -> None:
         self._worker_keys.pop(worker.name, None)
-        self._rankings.clear()
+        self._key_array, self._rankings = None, {}
         for root in worker.capacity.servers_by_root:
             del self.workers_by_root[root][worker.name]
             if not self.workers_by_root[root]:
@@ -44,7 +47,7 @@ class Locality:
     def compute_common_chunks(self, job: SiteJob) -> BitMap:
         """Return the chunks that every worker reads without another worker's help."""
         return (job.unplaced - job.cross_site) | _unite_roots(
-            job, filter(self._is_served_by_submaster, self._own_capacity.servers_by_root)
+            job, filter(self._is_served_by_submaster, self._submaster.roots)
         )
 
     def compute_stored_chunks(self, job: SiteJob, worker: Child) -> BitMap:
@@ -57,7 +60,7 @@ class Locality:
         for root, chunk_count in job.granted_counts.items():
             if chunks := job.chunks_by_root.get(root) or job.remote_chunks_by_root[root] & job.cross_site:
                 partner_count = max(constants.PARTNER_COUNT, round(2 * chunk_count * workers_per_chunk))
-                for name in self._rank_workers(root)[: min(partner_count, constants.PARTNER_COUNT * chunk_count)]:
+                for name in self._list_partners(root, min(partner_count, constants.PARTNER_COUNT * chunk_count)):
                     chunks_by_worker[name] |= chunks
         return chunks_by_worker
 
@@ -87,7 +90,7 @@ class Locality:
         """Return those of `indexes` that are to be read through the sub-master, although workers have their root."""
         if not job.chunk_failures.relayed:
             return BitMap()
-        roots = self._own_capacity.servers_by_root.keys() & self.workers_by_root.keys()
+        roots = self.workers_by_root.keys() & self._submaster.roots
         return job.chunk_failures.relayed & BitMap(indexes) & _unite_roots(job, roots)
 
     def build_assignment(self, job: SiteJob, worker: Child, indexes: Iterable[int], is_relayed: bool) -> Assignment:
@@ -101,12 +104,17 @@ class Locality:
                     assignment.cost_factors[chunk.file.name] = job.cost_factors[chunk.file.name]
         return assignment
 
-    def _rank_workers(self, root: str) -> list[str]:
-        if root not in self._rankings:
-            names, keys = list(self._worker_keys), np.fromiter(self._worker_keys.values(), np.uint32)
-            ranking = (names[index] for index in np.argsort(hash_pairs(keys, root), kind="stable").tolist())
-            self._rankings[root] = [name for name in ranking if name not in self.workers_by_root.get(root, ())]
-        return self._rankings[root]
+    def _list_partners(self, root: str, count: int) -> list[str]:
+        servers = self.workers_by_root.get(root, ())
+        if root not in self._rankings or len(self._rankings[root]) < min(count, len(self._worker_keys) - len(servers)):
+            if self._key_array is None:
+                self._names, self._key_array = (
+                    list(self._worker_keys),
+                    np.fromiter(self._worker_keys.values(), np.uint32),
+                )
+            indexes = np.argsort(hash_pairs(self._key_array, root), kind="stable")[: 2 * count + len(servers)].tolist()
+            self._rankings[root] = [name for index in indexes if (name := self._names[index]) not in servers]
+        return self._rankings[root][:count]
 
     def _select_replica(self, job: SiteJob, worker: Child, chunk: Chunk, assignment: Assignment) -> str | None:
         """Return the nearest replica, and add its file service to `assignment` if it needs one."""
@@ -123,20 +131,20 @@ class Locality:
             if servers := self.workers_by_root.get(replica):
                 server = max(servers.values(), key=lambda item: item.last_received_at)
                 assignment.servers[replica] = server.report.address
-                assignment.is_cross_site |= server.capacity.site != worker.capacity.site
+                assignment.is_cross_site |= server.member.site != worker.member.site
                 return replica
-            if replica in self._own_capacity.servers_by_root:
+            if replica in self._submaster.roots:
                 return self._select_own_replica(worker, chunk, assignment)
         return None
 
     def _select_own_replica(self, worker: Child, chunk: Chunk, assignment: Assignment) -> str:
-        replica = next(filter(self._own_capacity.servers_by_root.__contains__, chunk.file.replicas))
-        assignment.servers[replica] = self._own_capacity.servers_by_root[replica][0]
-        assignment.is_cross_site |= self._own_capacity.site != worker.capacity.site
+        replica = next(filter(self._submaster.roots.__contains__, chunk.file.replicas))
+        assignment.servers[replica] = self._submaster.address
+        assignment.is_cross_site |= self._submaster.site != worker.member.site
         return replica
 
     def _is_served_by_submaster(self, root: str) -> bool:
-        return root in self._own_capacity.servers_by_root and root not in self.workers_by_root
+        return root in self._submaster.roots and root not in self.workers_by_root
 
 
 def _unite_roots(job: SiteJob, roots: Iterable[str]) -> BitMap:

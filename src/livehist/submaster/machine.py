@@ -9,15 +9,14 @@ from pyroaring import BitMap
 from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.uplink import Uplink
-from livehist.model.capacity import Capacity
 from livehist.model.control_messages import Directive, Report
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.node_messages import FlushReason, Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
-from livehist.submaster.locality import Locality
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer
 from livehist.submaster.rounds import Round
@@ -27,7 +26,6 @@ JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds t
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 LOG_ERROR_SECONDS = 2.0
-MAX_SERVERS_PER_ROOT = 8
 
 
 @dataclass(slots=True)
@@ -58,21 +56,18 @@ Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches | Round
 
 
 class SubmasterMachine:
-    """`capacity` describes the sub-master without its workers."""
+    """`member` describes the sub-master itself."""
 
-    def __init__(
-        self, address: str, incarnation: str, master_addresses: list[str], capacity: Capacity, profile: dict[str, str]
-    ) -> None:
-        self.packetizer = Packetizer(address, incarnation, profile, Locality(capacity))
-        self.uplink = Uplink(capacity.site, address, incarnation, capacity)
-        self._own_capacity = capacity
+    def __init__(self, member: Member, master_addresses: list[str], profile: dict[str, str]) -> None:
+        self.uplink = Uplink(member.site, member)
+        self.packetizer = Packetizer(member, profile, self.uplink)
+        self._member = member
         self._master_addresses = master_addresses
         self._outboxes: dict[str, Outbox] = {}
         self._changed_job_ids: dict[str, None] = {}
         self._waiting_job_ids: dict[str, None] = {}  # Those whose outbox may be waiting for a lease or a retry.
         self._commands: list[Command] = []
         self._batch_count = 0
-        self._capacity_version = 0
         self._is_report_due = False
         self._heartbeat_at = -math.inf
         self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
@@ -270,18 +265,6 @@ class SubmasterMachine:
 
     def _build_report(self, now: float) -> Report:
         self._is_report_due = False
-        if self._capacity_version != self.packetizer.capacity_version:
-            self._capacity_version = self.packetizer.capacity_version
-            slots = {name: worker.slot_count for name, worker in self.packetizer.children.items()}
-            servers = {root: items[:MAX_SERVERS_PER_ROOT] for root, items in self.list_servers_by_root().items()}
-            cache_bytes = sum(worker.capacity.column_cache_bytes for worker in self.packetizer.children.values())
-            incarnations = {name: worker.report.incarnation for name, worker in self.packetizer.children.items()}
-            site, workers = self._own_capacity.site, self.packetizer.children.items()
-            home_sites = {name: worker.capacity.site for name, worker in workers if worker.capacity.site != site}
-            is_changing = any(worker.capacity.is_changing_sites for _, worker in workers)
-            capacity = Capacity(site, slots, servers, cache_bytes, incarnations, home_sites, is_changing)
-            capacity.workers_without_ptrace = [name for name, item in workers if item.capacity.workers_without_ptrace]
-            self.uplink.set_capacity(capacity)
         job_reports = {}
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id], now)
@@ -293,7 +276,7 @@ class SubmasterMachine:
 
     def list_servers_by_root(self) -> dict[str, list[str]]:
         """Return the file services of each storage root. The sub-master serves a root only if no worker does."""
-        return self._own_capacity.servers_by_root | {
+        return {root: [self._member.address] for root in self._member.roots} | {
             root: [worker.report.address for worker in workers.values()]
             for root, workers in self.packetizer.locality.workers_by_root.items()
         }

@@ -10,10 +10,11 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.job_errors import build_job_failure
 from livehist.control.parent import Child
-from livehist.model.capacity import Capacity
+from livehist.control.uplink import Uplink
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
 from livehist.scheduling.packets import PacketScheduler
@@ -25,11 +26,13 @@ from livehist.submaster.site_job import SiteJob
 
 
 class Packetizer(OutputCollector):
-    def __init__(self, address: str, incarnation: str, profile: dict[str, str], locality: Locality) -> None:
-        super().__init__(address, incarnation, profile)
-        self.locality = locality
+    """`member` describes the sub-master. `uplink` learns of each worker's arrival and departure."""
+
+    def __init__(self, member: Member, profile: dict[str, str], uplink: Uplink) -> None:
+        super().__init__(member.address, member.incarnation, profile)
+        self.locality = Locality(member)
         self.lease_deadline = -math.inf
-        self.capacity_version = 0
+        self._uplink = uplink
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
         self._priority_by_job_id: dict[str, float] = {}
@@ -173,11 +176,14 @@ class Packetizer(OutputCollector):
         if not job.get_backlog(child.name).overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
 
-    def _set_capacity(self, child: Child, capacity: Capacity) -> None:
+    def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
         self.locality.remove_worker(child)
-        super()._set_capacity(child, capacity)
+        super()._change_member(child, previous, current)
         self.locality.add_worker(child)
-        self.capacity_version += 1
+        if current is not None:
+            self._uplink.set_member(current)
+        elif previous is not None:
+            self._uplink.remove_member(previous.name)
         for job in self.jobs.values():
             self._planner.request_plan(job, child.last_received_at)
 

@@ -21,12 +21,12 @@ from livehist.control.relay import (
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, NotFoundError
 from livehist.file_service.derived_service import FileServer
-from livehist.model.capacity import Capacity
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import Buffer
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived_messages import LocateRoots, RelayCall
+from livehist.model.members import Member
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
 from livehist.outputs.partial import Partial, warm_up
@@ -60,8 +60,8 @@ class SubmasterServer:
         identity_file: IdentityFile | None = None,
         is_disk_hung: Callable[[], bool] = bool,
     ) -> None:
-        capacity = Capacity(site, {}, {root: [address] for root in file_service.root_names})
-        self._machine = SubmasterMachine(address, secrets.token_hex(8), master_addresses, capacity, profile)
+        member = Member("", site, address, secrets.token_hex(8), roots=tuple(file_service.root_names))
+        self._machine = SubmasterMachine(member, master_addresses, profile)
         self._profile = profile
         self._is_disk_hung = is_disk_hung
         self._identity = SiteIdentity(identity_file or IdentityFile())

@@ -10,11 +10,11 @@ from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
-from livehist.model.capacity import Capacity
 from livehist.model.control_messages import Directive, Probe, Report
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.members import Member
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
 from livehist.scheduling.slots import SlotCommand, SlotScheduler
@@ -31,14 +31,11 @@ Command = Send | SlotCommand | OutputCommand
 class WorkerMachine:
     """`submaster_addresses` begins with the sub-master of the worker's own site."""
 
-    def __init__(
-        self, name: str, address: str, incarnation: str, submaster_addresses: list[str], capacity: Capacity
-    ) -> None:
-        self.uplink = Uplink(name, address, incarnation, capacity)
+    def __init__(self, member: Member, submaster_addresses: list[str]) -> None:
+        self.uplink = Uplink(member.name, member)
         self.outputs = OutputMachine(self.uplink)
-        self.slots = SlotScheduler(name, capacity.slots_by_worker[name])
-        self._address = address
-        self._capacity = capacity
+        self.slots = SlotScheduler(member.name, member.slot_count)
+        self._member = member
         self._submaster_addresses = submaster_addresses
         self._submaster_index = 0
         self._attach_deadline: float | None = None
@@ -83,7 +80,7 @@ class WorkerMachine:
         """Outputs that spill to a hung disk cannot be delivered, so the worker gives up its chunks and its slots."""
         if is_hung != self._is_disk_hung:
             self._is_disk_hung = is_hung
-            self._publish_capacity()
+            self._publish_member()
         for job_id in self._queues if is_hung else ():
             self._discard_job(job_id)
 
@@ -94,7 +91,7 @@ class WorkerMachine:
     def receive_probe_reply(self, now: float) -> None:
         if self._submaster_index != 0 and self._drain_deadline == math.inf:
             self._drain_deadline = now + DRAIN_TIMEOUT_SECONDS
-            self._publish_capacity()
+            self._publish_member()
 
     def receive_search_reply(self, index: int, now: float) -> None:
         if self._search is not None and self._search.confirm_candidate(index, now):
@@ -104,9 +101,9 @@ class WorkerMachine:
 
     def drain_chunks(self) -> bool:
         """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""
-        if self._capacity.slots_by_worker[self.uplink.name]:
-            self._capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0})
-            self._publish_capacity()
+        if self._member.slot_count:
+            self._member = replace(self._member, slot_count=0)
+            self._publish_member()
         return self.uplink.is_acknowledged and not (self.uplink.needs_snapshot or self._has_chunks())
 
     def finish_run(self, run: Run, partial: Partial | None, events: JobEvents, now: float) -> None:
@@ -208,19 +205,19 @@ class WorkerMachine:
 
     def _send_probe(self, index: int, now: float) -> None:
         self._probed_at = now
-        self._commands.append(Send(self._submaster_addresses[index], Probe(self._address, index)))
+        self._commands.append(Send(self._submaster_addresses[index], Probe(self._member.address, index)))
 
     def _attach(self, submaster_index: int, now: float) -> None:
         self._submaster_index, self._search = submaster_index, None
         self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS
         self._drain_deadline = math.inf
-        self._publish_capacity()
+        self._publish_member()
 
-    def _publish_capacity(self) -> None:
-        has_slots = self._drain_deadline == math.inf and not self._is_disk_hung
+    def _publish_member(self) -> None:
         is_changing = self._drain_deadline < math.inf
-        idle_capacity = replace(self._capacity, slots_by_worker={self.uplink.name: 0}, is_changing_sites=is_changing)
-        self.uplink.set_capacity(self._capacity if has_slots else idle_capacity)
+        slot_count = 0 if is_changing or self._is_disk_hung else self._member.slot_count
+        self.uplink.set_member(replace(self._member, slot_count=slot_count, is_changing_sites=is_changing))
+        self.uplink.needs_snapshot = True  # The report may go to another sub-master.
         self._is_report_due = True
 
     def _discard_job(self, job_id: str) -> None:

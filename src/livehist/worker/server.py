@@ -17,11 +17,11 @@ from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
-from livehist.model.capacity import Capacity
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
+from livehist.model.members import Member
 from livehist.model.message import Message
 from livehist.model.queries import LogRecord
 from livehist.outputs.partial import warm_up
@@ -67,11 +67,17 @@ class WorkerServer:
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
     ) -> None:
-        capacity = Capacity(
-            site, {name: slot_count}, {root: [address] for root in file_service.root_names}, column_cache_bytes
+        member = Member(
+            name=name,
+            site=site,
+            address=address,
+            incarnation=secrets.token_hex(8),
+            slot_count=slot_count,
+            roots=tuple(file_service.root_names),
+            column_cache_bytes=column_cache_bytes,
+            forbids_ptrace=forbids_ptrace,
         )
-        capacity.workers_without_ptrace = [name] if forbids_ptrace else []
-        self._machine = WorkerMachine(name, address, secrets.token_hex(8), submaster_addresses, capacity)
+        self._machine = WorkerMachine(member, submaster_addresses)
         self._name = name
         self._profile = profile
         self._identity_file = identity_file or IdentityFile()

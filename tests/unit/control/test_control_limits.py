@@ -12,7 +12,6 @@ from livehist.control.parent import ACKNOWLEDGEMENT_TIMEOUT_SECONDS
 from livehist.control.uplink import MAX_UNACKNOWLEDGED_CHARACTERS, Uplink
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import EndQuery, MasterMachine
-from livehist.model.capacity import Capacity
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import encode
 from livehist.model.control_messages import Directive
@@ -21,7 +20,7 @@ from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import ChunkFailure, FailureKind, LogRecord, Status, Usage
 from tests.unit.master.test_master_machine import start_job
-from tests.unit.scheduling_fakes import FakeChild, build_job
+from tests.unit.scheduling_fakes import FakeChild, build_job, build_member
 from tests.unit.submaster.test_submaster_machine import grant_chunks, start_site
 
 ENTRY_COUNT = 2_000_000
@@ -102,7 +101,7 @@ def test_job_is_sent_again_only_to_a_site_that_does_not_know_it():
 
 
 def test_texts_of_unacknowledged_events_are_bounded_and_no_failure_is_lost():
-    uplink, text = Uplink("a", "a", "a", Capacity("site", {}, {})), "x" * 16_000
+    uplink, text = Uplink("a", build_member("a", incarnation="a")), "x" * 16_000
     for index in range(1000):
         failure = ChunkFailure(index, FailureKind.READ, text)
         uplink.add_events(JobEvents(str(index), failures=[failure], logs=[LogRecord(0.0, "a", text)]))
@@ -143,7 +142,7 @@ def test_logs_are_dropped_sooner_for_a_while_once_they_have_delayed_the_lease(re
         uplink.lease_deadline = math.inf
         return len(report.job_events[0].logs)
 
-    uplink = Uplink("site", "site:1", "site", Capacity("site", {}, {}))
+    uplink = Uplink("site", build_member("", incarnation="site"))
     uplink.lease_deadline = remaining_lease_seconds
     assert count_sent_logs(now=0.0) == 50
     assert count_sent_logs(now=1.0) == (3 if remaining_lease_seconds < 1 else 50)

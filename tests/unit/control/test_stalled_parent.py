@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.errors import UnavailableError
-from livehist.model.capacity import Capacity
 from livehist.model.client_messages import VerifyDataset
 from livehist.model.control_messages import Directive
 from livehist.model.node_messages import DeliverPartial, Receipt
@@ -18,6 +17,7 @@ from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
 from livehist.worker.output_machine import OutputMachine
 from livehist.worker.output_server import OutputServer
+from tests.unit.scheduling_fakes import build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.transport.test_transport import EchoServer, run_on_event_loop
 
@@ -64,7 +64,7 @@ async def test_delivery_outlasts_any_stall_of_its_parent(role, has_directives):
             await asyncio.sleep(0.5 if has_directives else 2 * STALL_SECONDS)
 
     response_time, failure_times, network = get_time() + STALL_SECONDS, [], SimpleNamespace(call=call_parent)
-    uplink = Uplink("child", "child:1", "child", Capacity("site", {}, {}))
+    uplink = Uplink("child", build_member("child", incarnation="child"))
     if role == "worker":
         server = OutputServer(OutputMachine(uplink), "child", network, TaskSet(), None)
         delivery = server._send_partial("job", "parent:1", [b""])

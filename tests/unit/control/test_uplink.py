@@ -10,12 +10,12 @@ from pyroaring import BitMap
 from livehist.control.ledger import Ledger
 from livehist.control.parent import LEASE_SECONDS, SILENCE_TIMEOUT_SECONDS, Parent
 from livehist.control.uplink import Uplink
-from livehist.model.capacity import Capacity
 from livehist.model.codec import decode, encode
 from livehist.model.control_messages import Report
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
 from livehist.model.queries import Usage
+from tests.unit.scheduling_fakes import build_member
 
 
 class IdleParent(Parent):
@@ -40,12 +40,8 @@ class IdleParent(Parent):
         return dict.fromkeys(self.jobs, JobReport(BitMap([0, 1])))
 
 
-def build_capacity(slot_count):
-    return Capacity("site", {"worker": slot_count}, {})
-
-
 def build_uplink(incarnation="first", slot_count=1):
-    return Uplink("worker", "worker:1", incarnation, build_capacity(slot_count))
+    return Uplink("worker", build_member("worker", slot_count, incarnation))
 
 
 def build_report(uplink, now=0.0):
@@ -109,12 +105,24 @@ def test_delayed_directive_of_the_previous_parent_is_ignored(parent, uplink):
 def test_events_and_capacity_of_a_lost_report_are_repeated(parent, uplink):
     for _ in range(2):
         uplink.add_events(JobEvents("job", usage=Usage(chunk_count=1)))
-    uplink.set_capacity(build_capacity(4))
+    uplink.set_member(build_member("worker", 4))
     build_report(uplink)
     exchange_messages(uplink, parent)  # The parent detects the loss.
     assert [events.usage.chunk_count for events in exchange_messages(uplink, parent).job_events] == [2]
     report = build_report(uplink)
-    assert (report.job_events, report.capacity, parent.slot_count) == ([], None, 4)
+    assert (report.job_events, report.members, parent.slot_count) == ([], [], 4)
+
+
+def test_report_lists_only_the_members_that_changed(parent, uplink):
+    for index in range(100):
+        uplink.set_member(build_member(f"w{index}", 2, roots=("shared", f"disk{index}")))
+    exchange_messages(uplink, parent)
+    uplink.remove_member("w0")
+    uplink.set_member(member := build_member("w1", 5))
+    report, capacity = exchange_messages(uplink, parent), parent.children["worker"].capacity
+    assert (report.members, report.removed_members, report.is_snapshot) == ([member], ["w0"], False)
+    assert (parent.slot_count, capacity.active_worker_count, len(capacity.servers_by_root)) == (202, 100, 99)
+    assert capacity.servers_by_root["shared"] == [f"w{index}" for index in range(2, 10)]
 
 
 def test_notice_is_never_offered_to_two_parents(uplink):
@@ -128,7 +136,7 @@ def test_notice_is_never_offered_to_two_parents(uplink):
 def test_delayed_report_does_not_give_a_new_parent_an_old_capacity(parent):
     uplink, successor = build_uplink(), IdleParent("successor")
     delayed_reports = attach_uplink(uplink, parent)
-    uplink.set_capacity(build_capacity(4))
+    uplink.set_member(build_member("worker", 4))
     exchange_messages(uplink, parent)
     for report in delayed_reports:
         successor.answer_report(report)
@@ -191,6 +199,7 @@ def test_parent_knows_the_state_of_each_report_despite_loss_reordering_and_chang
     generator, uplink, parents = random.Random(seed), build_uplink(), [IdleParent("first"), IdleParent("second")]
     job_reports = parents[0].add_jobs(20) | parents[1].add_jobs(20)
     states, reports, directives, checked_count = {}, [], [], 0
+    members, member_states = {"worker": build_member("worker", 1)}, {}
     for _ in range(500):
         job_id = str(generator.randrange(20))
         job_reports[job_id] = JobReport(BitMap([generator.randrange(3)]))
@@ -198,14 +207,18 @@ def test_parent_knows_the_state_of_each_report_despite_loss_reordering_and_chang
             del job_reports[job_id]
         if generator.random() < 0.05:
             parents.reverse()
+        uplink.set_member(members.setdefault(job_id, build_member(job_id, generator.randrange(3))))
+        if generator.random() < 0.4:
+            uplink.remove_member(members.pop(job_id).name)
         report = uplink.build_report(job_reports, 0, 0.0)
-        states[report.sequence] = dict(job_reports)
+        states[report.sequence], member_states[report.sequence] = dict(job_reports), dict(members)
         reports.append(encode(report))
         directives += filter(None, [parents[0].answer_report(decode(generator.choice(reports[-5:]), Report))])
         uplink.accept_directive(generator.choice(directives[-3:]), 0.0)
         if child := parents[0].children.get("worker"):
             holders = {job_id: job.ledger.holders.get("worker") for job_id, job in parents[0].jobs.items()}
             assert {job_id: item.reported for job_id, item in holders.items() if item} == states[child.report.sequence]
+            assert child.capacity.members == member_states[child.report.sequence]
             checked_count += 1
     assert checked_count > 100
 

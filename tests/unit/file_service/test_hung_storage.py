@@ -128,10 +128,10 @@ def test_worker_with_a_hung_disk_gives_up_its_slots_and_even_the_outputs_that_it
     assert take_commands(machine, Deliver)
     machine.set_disk_hung(True)
     [report] = [command.message for command in take_commands(machine, Send)]
-    assert (report.job_reports, report.capacity.slots_by_worker) == ({}, {"a": 0})
+    assert (report.job_reports, report.members[0].slot_count) == ({}, 0)
     machine.set_disk_hung(False)
     [report] = [command.message for command in take_commands(machine, Send)]
-    assert (len(report.job_reports["job"].working), report.capacity.slots_by_worker) == (0, {"a": 1})
+    assert (len(report.job_reports["job"].working), report.members[0].slot_count) == (0, 1)
 
 
 def test_directory_deeper_than_the_recursion_limit_is_removed(tmp_path):

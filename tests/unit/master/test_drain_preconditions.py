@@ -11,12 +11,12 @@ from livehist.master.derived.placement import MAX_ABSENCE_SECONDS, Diversity
 from livehist.master.drains import Drains
 from livehist.master.workers import WorkerTable
 from livehist.model.blob_messages import BlobCount
-from livehist.model.capacity import Capacity
 from livehist.model.client_messages import DrainProgress
 from livehist.model.node_messages import MasterState
 from livehist.storage.blobs.replica import RemoteBlobStore, Replica
 from livehist.tasks import TaskSet, get_time
 from livehist.transport.interface import Response
+from tests.unit.scheduling_fakes import build_capacity, build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 
@@ -45,7 +45,7 @@ async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restar
     derived._machine.placement.diversity = Diversity(copy_count=1)
     site, network = mock.Mock(), mock.Mock(call=mock.AsyncMock(return_value=Response(DrainProgress(True), b"")))
     site.name = "site"
-    site.capacity = Capacity("site", {"a": 0, "b": 0}, {}, incarnations_by_worker={"a": "1", "b": "1"})
+    site.capacity = build_capacity(build_member("a"), build_member("b"))
     table, start_time = WorkerTable(mock.AsyncMock(), network, {"site": site}, derived), get_time()
     assert not is_other_restarting or await table.drain_node("a")
     with pytest.raises(InvalidRequestError, match="fewer than 2 other nodes"):
@@ -77,10 +77,10 @@ async def test_drain_fails_only_after_an_error_that_outlasts_a_restart(error, ex
 @run_with_virtual_clock
 async def test_drain_continues_if_its_worker_leaves_the_site_during_a_poll():
     async def call(*_, **__):
-        site.capacity = Capacity("site", {}, {})
+        site.capacity = build_capacity()
         return Response(DrainProgress(is_drained=True), b"")
 
-    site = mock.Mock(capacity=Capacity("site", {"a": 0}, {}, incarnations_by_worker={"a": "1"}))
+    site = mock.Mock(capacity=build_capacity(build_member("a")))
     table = WorkerTable(mock.AsyncMock(), mock.Mock(call=call), {"site": site}, mock.Mock())
     assert await table.drain_node("a") is False
 

@@ -7,13 +7,18 @@ from pyroaring import BitMap
 from livehist.master import availability
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS, EndQuery, MasterMachine
-from livehist.model.capacity import Capacity
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import FriendPart
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import ChunkFailure, FailureKind, QueryOptions, Status, Usage
-from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
+from tests.unit.scheduling_fakes import (
+    CHUNK_WEIGHT,
+    FakeChild,
+    build_job,
+    build_member,
+    deliver_directives,
+)
 from tests.unit.submaster.test_submaster_machine import grant_chunks, start_site
 
 TIMEOUT_SECONDS = 10.0
@@ -27,8 +32,10 @@ class ScriptedCluster:
         self.machine = MasterMachine("master", 1, {}, list(capacities))
         self.sites = {name: FakeChild(self.machine, name) for name in capacities}
         for name, (worker_count, roots) in capacities.items():
-            slots = {f"{name}{index}": 1 for index in range(worker_count)}
-            self.sites[name].uplink.set_capacity(Capacity(name, slots, {root: [name] for root in roots}))
+            self.sites[name].uplink.remove_member(name)
+            self.sites[name].uplink.set_member(replace(build_member("", roots=tuple(roots)), address=name))
+            for index in range(worker_count):
+                self.sites[name].uplink.set_member(build_member(f"{name}{index}", 1))
             self.sites[name].send_report(None, now=0.0)
         spec, plan = build_job(replicas_by_file)
         self.job = ClusterJob(
@@ -186,8 +193,7 @@ def test_reasons_of_many_missing_chunks_take_bounded_work(monkeypatch):
 @pytest.mark.parametrize("is_changing_sites", [True, False])
 def test_no_chunk_is_missing_while_all_workers_change_sites(is_changing_sites):
     cluster = ScriptedCluster([["root"]], {"a": (0, ["root"])})
-    capacity = Capacity("a", {"a0": 0}, {"root": ["a"]}, is_changing_sites=is_changing_sites)
-    cluster.sites["a"].uplink.set_capacity(capacity)
+    cluster.sites["a"].uplink.set_member(build_member("a0", is_changing_sites=is_changing_sites))
     cluster.run_until(3 * TIMEOUT_SECONDS, lambda *_: "queued")
     assert bool(cluster.ends) != is_changing_sites
 

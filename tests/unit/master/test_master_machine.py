@@ -4,14 +4,19 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.capacity import Capacity
 from livehist.model.job_directives import FlushOrder
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.scheduling.constants import DEFAULT_SECONDS_PER_WEIGHT
 from livehist.scheduling.grants import concentrate_grant
-from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_job, deliver_directives
+from tests.unit.scheduling_fakes import (
+    CHUNK_WEIGHT,
+    FakeChild,
+    build_job,
+    build_member,
+    deliver_directives,
+)
 
 
 def start_job(replicas_by_file, slot_count=1):
@@ -74,7 +79,7 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, e
 def test_grants_of_many_users_fill_few_storage_roots_each_and_all_together(user_count, expected_root_count):
     machine, roots = MasterMachine("master", 1, {}, ["a"]), [f"disk{index}" for index in range(20)]
     site = FakeChild(machine, "a")
-    site.uplink.set_capacity(Capacity("site", {"a": 200}, {root: ["a"] for root in roots}))
+    site.uplink.set_member(build_member("a", 200, roots=tuple(roots)))
     site.send_report(None, now=0.0)
     spec, plan = build_job([[root] for root in roots] * 50)
     chunks = BitMap().union(*(plan.chunks_by_replica[root][:5] for root in roots))
@@ -159,7 +164,7 @@ def test_idle_site_recalls_only_chunks_that_it_would_finish_sooner(chunk_seconds
 @pytest.mark.parametrize(("read_bytes", "expected"), [(10, True), (1000, False)])
 def test_data_is_popular_from_its_second_query_if_it_fits_in_the_column_caches(read_bytes, expected):
     machine, job, (site, _) = start_job(["a"])
-    site.uplink.set_capacity(replace(machine.children["a"].capacity, column_cache_bytes=1000))
+    site.uplink.set_member(replace(machine.children["a"].member, column_cache_bytes=1000))
     report_queue(site, now=0.1, chunk_bytes=read_bytes)
     site.send_report(JobReport(finished=site.assigned), now=0.2)
     machine.end_job("job")

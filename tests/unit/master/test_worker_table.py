@@ -5,9 +5,9 @@ import contextlib
 from types import SimpleNamespace
 
 from livehist.master.workers import WorkerTable
-from livehist.model.capacity import Capacity
 from livehist.model.client_messages import DrainProgress
 from livehist.transport.interface import Response
+from tests.unit.scheduling_fakes import build_capacity, build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 
@@ -22,9 +22,9 @@ async def test_restarted_worker_can_take_the_files_of_the_next_drain_at_once():
     site, published_names = SimpleNamespace(name="site", report=SimpleNamespace(address="site")), []
     derived = SimpleNamespace(set_draining_nodes=published_names.append, is_drained=is_drained)
     table = WorkerTable(SimpleNamespace(commit=call), SimpleNamespace(call=call), {"site": site}, derived)
-    site.capacity = Capacity("site", {"a": 0, "b": 1}, {}, incarnations_by_worker={"a": "1", "b": "1"})
+    site.capacity = build_capacity(build_member("a"), build_member("b", 1))
     assert await table.drain_node("a")
-    site.capacity = Capacity("site", {"a": 1, "b": 0}, {}, incarnations_by_worker={"a": "2", "b": "1"})
+    site.capacity = build_capacity(build_member("a", 1, "second"), build_member("b"))
     assert await table.drain_node("b")
 
 
@@ -37,12 +37,12 @@ async def test_next_leader_knows_of_a_worker_without_ptrace_before_it_attaches()
         return {key: value for key, value in stored.items() if key.startswith(prefix)}
 
     stored, site = {}, SimpleNamespace(name="site")
-    site.capacity = Capacity("site", {"a": 1}, {}, incarnations_by_worker={"a": "1"}, workers_without_ptrace=["a"])
+    site.capacity = build_capacity(build_member("a", 1, forbids_ptrace=True))
     store, derived = SimpleNamespace(commit=commit, get_prefix=get_prefix), SimpleNamespace(set_draining_nodes=len)
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(WorkerTable(store, None, {"site": site}, derived).run(), 5)
     table = WorkerTable(store, None, sites := {}, derived)
     await table.load()
     assert table.has_worker_without_ptrace()
-    site.capacity.workers_without_ptrace, sites["site"] = [], site
+    site.capacity, sites["site"] = build_capacity(build_member("a", 1)), site
     assert not table.has_worker_without_ptrace()

@@ -6,7 +6,6 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
-from livehist.model.capacity import Capacity
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import QueryOptions, Usage
 from livehist.scheduling.constants import STALL_TIMEOUT_SECONDS
@@ -14,7 +13,7 @@ from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
 from livehist.scheduling.priorities import Priorities
-from tests.unit.scheduling_fakes import FakeChild, build_job, deliver_directives
+from tests.unit.scheduling_fakes import FakeChild, build_job, build_member, deliver_directives
 from tests.unit.submaster.test_submaster_machine import grant_chunks, start_site
 
 
@@ -75,7 +74,7 @@ def test_overdue_chunk_is_eventually_duplicated_at_a_busy_site():
 def test_outputs_behind_a_full_disk_are_recomputed_although_no_single_site_stores_their_files(speculation):
     machine = MasterMachine("master", 1, {}, list("abc"))
     *sites, full = (FakeChild(machine, name) for name in "abc")
-    full.uplink.set_capacity(Capacity("c", {"c": 1}, {}))
+    full.uplink.set_member(build_member("c", 1))
     spec, plan = build_job("ab")
     job = ClusterJob(
         replace(spec, options=QueryOptions(unavailable_timeout=5, speculation=speculation)), BitMap(), Usage()

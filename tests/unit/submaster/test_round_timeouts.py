@@ -11,7 +11,6 @@ from pyroaring import BitMap
 
 from livehist.control.uplink import Uplink
 from livehist.errors import NotFoundError
-from livehist.model.capacity import Capacity
 from livehist.model.job_directives import Contribution, JobDirective
 from livehist.model.job_reports import JobReport
 from livehist.model.node_messages import GetShard
@@ -21,6 +20,7 @@ from livehist.tasks import TaskSet
 from livehist.worker import output_server
 from livehist.worker.output_machine import OutputMachine, Split
 from tests.unit.output_samples import create_partial, transmit_partial
+from tests.unit.scheduling_fakes import build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.submaster import test_rounds
 
@@ -87,7 +87,7 @@ def test_thousands_of_large_histograms_still_use_a_round():
 
 
 def test_worker_reports_its_entries_in_every_state():
-    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    machine = OutputMachine(Uplink("a", build_member("a", incarnation="a")))
 
     def get_entry_count():
         return machine.build_job_reports({})["job"].entry_count

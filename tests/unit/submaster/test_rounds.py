@@ -7,7 +7,6 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.control.uplink import Uplink
-from livehist.model.capacity import Capacity
 from livehist.model.job_directives import Assignment, Contribution, FlushOrder, JobDirective
 from livehist.model.job_reports import JobReport
 from livehist.outputs.partial import Partial, merge_partials
@@ -16,7 +15,7 @@ from livehist.submaster.rounds import PeerGroups, Round, build_trees, is_worthwh
 from livehist.worker.output_machine import Deliver, OutputMachine
 from livehist.worker.output_server import _encode_shards
 from tests.unit.output_samples import create_partial
-from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job
+from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, build_member
 
 NAMES = "abcdef"
 
@@ -25,7 +24,7 @@ class Site:
     """Each worker stores `chunks_per_worker` chunks."""
 
     def __init__(self, chunks_per_worker=1, chunk_seconds=10.0, partial_bytes=20_000_000):
-        self.machine = SubmasterMachine("site", "first", ["master"], Capacity("site", {}, {}), {})
+        self.machine = SubmasterMachine(build_member(""), ["master"], {})
         self.packetizer = self.machine.packetizer
         self.packetizer.lease_deadline = math.inf
         self.receive_report = self.machine.receive_report
@@ -215,7 +214,7 @@ def test_exclusion_grows_with_consecutive_failures():
 
 @pytest.mark.parametrize(("accepted", "expected_total"), [(None, 11), (BitMap([0]), 10)], ids=["aborted", "accepted"])
 def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expected_total):
-    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    machine = OutputMachine(Uplink("a", build_member("a", incarnation="a")))
     for rank, value in enumerate([1, 10]):
         machine.add_partial("job", create_partial(value, rank))
     contribution = Contribution("round", BitMap([0]), 4, math.inf)
@@ -231,7 +230,7 @@ def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expe
 
 def test_worker_discards_an_unclaimed_partial_that_is_only_partly_accepted():
     """Chunk 0 was accepted from the worker's previous incarnation, so chunk 1 must be assigned again."""
-    machine = OutputMachine(Uplink("a", "a", "a", Capacity("site", {}, {})))
+    machine = OutputMachine(Uplink("a", build_member("a", incarnation="a")))
     machine.add_partial("job", merge_partials([create_partial(1, 0), create_partial(10, 1)]))
     machine.add_partial("job", create_partial(100, 2))
     machine.apply_job_directive(

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from prometheus_client import REGISTRY
 from pyroaring import BitMap
 
-from livehist.model.capacity import Capacity
 from livehist.model.job_directives import Assignment, JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
@@ -15,11 +14,18 @@ from livehist.outputs.tree import Outputs
 from livehist.scheduling import packets
 from livehist.scheduling.constants import PARTNER_COUNT
 from livehist.submaster.machine import SubmasterMachine
-from tests.unit.scheduling_fakes import CHUNK_WEIGHT, FakeChild, build_estimate, build_job, deliver_directives
+from tests.unit.scheduling_fakes import (
+    CHUNK_WEIGHT,
+    FakeChild,
+    build_estimate,
+    build_job,
+    build_member,
+    deliver_directives,
+)
 
 
 def start_site(worker_names, slot_count=1):
-    machine = SubmasterMachine("site", "first", ["master"], Capacity("site", {}, {}), {})
+    machine = SubmasterMachine(build_member(""), ["master"], {})
     machine.packetizer.lease_deadline = math.inf
     return machine, [FakeChild(machine, name, slot_count) for name in worker_names]
 

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.commands import Send
-from livehist.model.capacity import Capacity
 from livehist.model.control_messages import Directive
 from livehist.model.job_directives import Assignment, JobDirective
 from livehist.model.job_events import JobEvents
@@ -17,7 +16,7 @@ from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.scheduling.slots import PrepareEnvironment, ResumeRun, StartRun, SuspendRun, TruncateRun
 from livehist.worker.machine import DRAIN_TIMEOUT_SECONDS, WorkerMachine
-from tests.unit.scheduling_fakes import build_estimate, build_job
+from tests.unit.scheduling_fakes import build_estimate, build_job, build_member
 
 SEQUENCES = itertools.count(1)
 
@@ -45,7 +44,7 @@ def send_directive(machine, job_directives, lease_deadline=math.inf, priorities=
 
 def start_worker(job_directives, slot_count=1, priorities=()):
     """Return a worker that has sent its heartbeat, and the runs that it has started."""
-    machine = WorkerMachine("a", "a", "first", ["site"], Capacity("site", {"a": slot_count}, {}))
+    machine = WorkerMachine(build_member("a", slot_count), ["site"])
     send_directive(machine, job_directives, priorities=priorities)
     machine.tick(0.0, is_stalled=False)
     return machine, [command.run for command in take_commands(machine, StartRun)]
@@ -141,7 +140,7 @@ def test_runs_share_a_report_while_the_queue_is_long():
 
 
 def start_draining_worker():
-    machine = WorkerMachine("worker", "worker:1", "first", ["own:1", "other:1"], Capacity("site", {"worker": 1}, {}))
+    machine = WorkerMachine(build_member("worker", 1), ["own:1", "other:1"])
     for now in (0.0, 30.0):
         machine.tick(now, is_stalled=False)
     machine.receive_probe_reply(30.0)
@@ -162,10 +161,10 @@ def test_draining_worker_returns_to_its_own_site_although_it_is_offered_packets(
 def test_worker_that_returns_to_its_own_site_first_withdraws_its_slots():
     machine = start_draining_worker()
     send = machine.take_commands(30.0)[-1]
-    assert (send.address, send.message.capacity.slots_by_worker) == ("other:1", {"worker": 0})
+    assert (send.address, send.message.members[0].slot_count) == ("other:1", 0)
     machine.tick(30.1, is_stalled=False)
     [send] = machine.take_commands(30.1)
-    assert (send.address, send.message.capacity.slots_by_worker) == ("own:1", {"worker": 1})
+    assert (send.address, send.message.members[0].slot_count) == ("own:1", 1)
 
 
 def test_late_run_returns_its_unstarted_chunks_which_can_then_be_recalled():

@@ -12,7 +12,7 @@ from livehist.errors import UnavailableError
 from livehist.file_service.store_calls import call_store
 from livehist.master.derived.placement import StoreNode
 from livehist.model.codec import Buffer
-from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
+from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile, DownloadBlock, ExecutorRequest, RelayCall, StoreRequest
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
@@ -33,12 +33,9 @@ class SiteStores:
     def list_nodes(self) -> dict[str, StoreNode]:
         nodes = {}
         for site in self._sites.values():
-            capacity = site.capacity
-            for root in filter(is_derived_root, capacity.servers_by_root):
-                name, address = root.removeprefix(DERIVED_ROOT_PREFIX), capacity.servers_by_root[root][0]
-                incarnation = capacity.incarnations_by_worker.get(name, site.report.incarnation)
-                home_site = capacity.sites_by_failover_worker.get(name, capacity.site)
-                nodes[root] = StoreNode(home_site, address, incarnation, capacity.slots_by_worker.get(name, 0))
+            for member in site.capacity.members.values():
+                for root in filter(is_derived_root, member.roots):
+                    nodes[root] = StoreNode(member.site, member.address, member.incarnation, member.slot_count)
         return nodes
 
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
