@@ -283,6 +283,9 @@ class ModelledExecutors(TimedExecutors):
 
 
 class ModelledCluster(Cluster):
+    def build_results(self, host):
+        """Merges run in threads, since the simulator's delays of calls to processes are arbitrary."""
+
     def list_submaster_addresses(self, host):
         sites = {site: site for site in self._world.scenario.sites}
         return order_submaster_addresses(sites, host.site, int(host.name.partition("w")[2]))

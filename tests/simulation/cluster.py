@@ -4,11 +4,13 @@ import functools
 
 from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
+from livehist.merging.store import ResultStore
 from livehist.submaster.server import SubmasterServer
 from livehist.worker.server import WorkerServer
 from tests.simulation.derived_data import DerivedNode
 from tests.simulation.executors import SimulatedExecutors, SimulatedFileService
 from tests.simulation.kernel import Process, Violation
+from tests.simulation.merge_processes import SimulatedMergeProcesses
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.storage import Disk, MetadataClient
 
@@ -46,6 +48,9 @@ class Cluster:
         site_index = sites.index(host.site)
         return sites[site_index:] + sites[:site_index]
 
+    def build_results(self, host):
+        return ResultStore(SimulatedMergeProcesses(self._world, host))
+
     def _build_master(self, host, network):
         settings = LeaderSettings(
             name=host.name,
@@ -59,7 +64,7 @@ class Cluster:
             user_quota_bytes=10**12,
         )
         metadata = MetadataClient(self._world, host, self._metadata_entries, self._checker)
-        return MasterServer(settings, network, metadata, host.disk)
+        return MasterServer(settings, network, metadata, host.disk, results=self.build_results(host))
 
     def _build_file_service(self, host, network):
         if host.store is None:
@@ -75,6 +80,7 @@ class Cluster:
             profile=PROFILE,
             network=network,
             batch_log=host.disk,
+            results=self.build_results(host),
             file_service=self._build_file_service(host, network),
         )
 

@@ -148,6 +148,7 @@ class Scenario:
             self.step_rates[random.choice(DERIVED_STEPS)] = random.choice([0, 0.03, 0.2])
         if seed % MEMORY_SEED_PERIOD == 1:
             self._assign_memory()
+        self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
 
     def _assign_memory(self):
         for query in self.queries.values():

@@ -37,6 +37,7 @@ def test_seeds_pass_and_reach_rare_paths():
         *(f"{label} by a {role}" for label in PLANNER_LABELS for role in ("master", "submaster")),
         "last sub-master restored",
         "resumed after stopped",
+        "fault: merge process crash",
         "executor evicted",
         "executor oversized",
         *(f"fault: {name}" for name in MAX_FAULT_RATES),

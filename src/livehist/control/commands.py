@@ -1,11 +1,14 @@
 """Commands that the state machines of several roles return to their servers."""
 
 from dataclasses import dataclass
+from typing import Generic, TypeVar
 
 from pyroaring import BitMap
 
+from livehist.merging.handles import PartialHandle
 from livehist.model.message import Message
-from livehist.outputs.partial import Partial
+
+H = TypeVar("H", bound=PartialHandle)
 
 
 @dataclass(slots=True)
@@ -15,11 +18,11 @@ class Send:
 
 
 @dataclass(slots=True, eq=False)
-class Merge:
+class Merge(Generic[H]):
     """Merge `partials`, which cover `coverage`, and pass the result to the state machine's `finish_merge`."""
 
     job_id: str
-    partials: list[Partial]
+    partials: list[H]
     coverage: BitMap
     byte_count: int
     entry_count: int

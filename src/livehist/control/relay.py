@@ -2,68 +2,58 @@
 
 import asyncio
 import contextlib
-from collections.abc import Coroutine, Iterator
-from typing import Any, Protocol
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Protocol
 
 from cachetools import LRUCache
 
 from livehist import metrics
-from livehist.control.commands import Merge
+from livehist.control.commands import H, Merge
 from livehist.control.job_errors import build_job_failure
 from livehist.control.uplink import Uplink
 from livehist.environment.profile import check_profile
-from livehist.errors import UnavailableError, VersionMismatchError
+from livehist.errors import VersionMismatchError
+from livehist.merging.interface import PartialLostError
 from livehist.model.codec import Buffer, count_bytes, decode, encode
 from livehist.model.control_messages import Directive
-from livehist.model.message import Done, Message
 from livehist.model.node_messages import ArtifactsPending, GetArtifacts
 from livehist.model.queries import ChunkFailure
-from livehist.outputs.partial import Partial, merge_partials
-from livehist.tasks import MAX_INLINE_BYTES, TaskSet, run_in_thread_if_large
+from livehist.tasks import TaskSet, run_in_thread_if_large
 from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
-MAX_QUICK_DELIVERY_BYTES = MAX_INLINE_BYTES  # A larger one waits for a thread.
-MIN_DECODED_BYTES_PER_SECOND = 2e6  # For a partial of small Python objects, which starves the transfer threads.
+MIN_DELIVERY_BYTES_PER_SECOND = 2e6  # For a receiver that spills or verifies a payload on a busy machine.
 
 
-class MergingMachine(Protocol):
-    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None: ...
+class MergingMachine(Protocol[H]):
+    def fail_merge(self, merge: Merge[H], failure: ChunkFailure | None) -> None:
+        """Discard the outputs of `merge`. Without a `failure`, the job continues and redoes their chunks."""
 
 
 @contextlib.contextmanager
-def isolate_merge_errors(machine: MergingMachine, merge: Merge) -> Iterator[None]:
-    """On any exception, have `machine` discard the outputs of `merge`, which may be half merged, and fail the job."""
+def isolate_merge_errors(machine: MergingMachine[H], merge: Merge[H]) -> Iterator[None]:
+    """On any exception, have `machine` discard the outputs of `merge`, which may be half merged."""
     try:
         yield
+    except PartialLostError:
+        machine.fail_merge(merge, None)
     except Exception as error:
         machine.fail_merge(merge, build_job_failure(merge.job_id, error))
 
 
-async def perform_merge(machine: MergingMachine, merge: Merge) -> Partial | None:
+async def perform_merge(
+    machine: MergingMachine[H], merge: Merge[H], merge_partials: Callable[[list[H]], Awaitable[H]]
+) -> H | None:
     """Return the merged partial, or None after `machine.fail_merge`."""
-    partials, merge.partials = merge.partials, []
-    inputs = (partials.pop() for _ in range(len(partials)))  # Each is freed once it has been added.
+    partials, merge.partials = merge.partials[::-1], []
     with isolate_merge_errors(machine, merge), metrics.MERGE_SECONDS.time():
-        return await run_in_thread_if_large(merge.byte_count * (len(partials) > 1), merge_partials, inputs)
+        return await merge_partials(partials) if partials[1:] else partials[0]
     return None
 
 
 def compute_delivery_timeout(content: list[Buffer]) -> float:
-    """It starts again while the parent sends no directives either, as when a decoder holds its GIL."""
-    return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DECODED_BYTES_PER_SECOND
-
-
-async def answer_delivery(tasks: TaskSet, byte_count: int, receipt: Coroutine[Any, Any, Message]) -> Reply:
-    """Decoding a large partial can outlast the sender's timeout, so the transport keeps that call alive meanwhile."""
-
-    async def await_receipt() -> Message:
-        try:
-            return await receipt
-        except UnavailableError:
-            return Done()
-
-    return Reply(await receipt if byte_count <= MAX_QUICK_DELIVERY_BYTES else tasks.spawn(await_receipt()))
+    """It starts again while the parent sends no directives either, as when its process is paused."""
+    return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DELIVERY_BYTES_PER_SECOND
 
 
 def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet) -> bool:

@@ -23,6 +23,7 @@ from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
+from livehist.merging.store import ResultStore
 from livehist.model.files import StorageRoot
 from livehist.storage.blobs.directory import DirectoryBlobStore
 from livehist.submaster.server import SubmasterServer
@@ -50,17 +51,21 @@ class Assembly(NamedTuple):
     services: list[Callable[[], Coroutine[Any, Any, None]]]
 
 
-async def assemble_node(config: NodeConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+async def assemble_node(
+    config: NodeConfig, network: Network, resources: AsyncExitStack, results: ResultStore
+) -> Assembly:
     """Build the node, and register whatever must be closed with `resources`."""
     if isinstance(config, MasterConfig):
-        return await _assemble_master(config, network, resources)
+        return await _assemble_master(config, network, resources, results)
     if isinstance(config, SubmasterConfig):
-        return _assemble_submaster(config, network, resources)
+        return _assemble_submaster(config, network, resources, results)
     assert isinstance(config, WorkerConfig)
     return await _assemble_worker(config, network, resources)
 
 
-async def _assemble_master(config: MasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+async def _assemble_master(
+    config: MasterConfig, network: Network, resources: AsyncExitStack, results: ResultStore
+) -> Assembly:
     directory = Path(config.state_directory)
     await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
     opened_store = await open_metadata_store(config, network, resources)
@@ -79,13 +84,17 @@ async def _assemble_master(config: MasterConfig, network: Network, resources: As
         package_index=config.package_index,
     )
     watchdog = DiskWatchdog(directory)
-    server = MasterServer(settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung, is_rejoining)
+    server = MasterServer(
+        settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung, is_rejoining, results
+    )
     if len(config.master_addresses) > 1:  # Only then can another master lead.
         services += blobs.scrub_blobs, watchdog.run
     return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])
 
 
-def _assemble_submaster(config: SubmasterConfig, network: Network, resources: AsyncExitStack) -> Assembly:
+def _assemble_submaster(
+    config: SubmasterConfig, network: Network, resources: AsyncExitStack, results: ResultStore
+) -> Assembly:
     store = _open_derived_store(config)
     watchdog, store_watchdog = _create_watchdogs(config)
     file_service = _create_file_service(config, store.root, resources)
@@ -99,6 +108,7 @@ def _assemble_submaster(config: SubmasterConfig, network: Network, resources: As
         file_service=DerivedService(file_service, store, network, is_disk_hung=store_watchdog.is_hung),
         identity_file=IdentityFile(Path(config.state_directory)),
         is_disk_hung=watchdog.is_hung,
+        results=results,
     )
     return Assembly(server, [server.run, watchdog.run, store_watchdog.run])
 

@@ -72,7 +72,7 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
     metrics_port: Port | None = None
     metrics_host: str = "127.0.0.1"
     log_level: Literal["DEBUG", "INFO", "WARNING", "ERROR"] = "INFO"
-    result_memory_bytes: PositiveInt = 256 << 20
+    result_memory_bytes: PositiveInt | None = None
     package_index: str | None = None
     tls: TlsFiles | None = None
     routes: dict[str, str] = {}

@@ -17,11 +17,13 @@ from livehist.deploy.assembly import assemble_node
 from livehist.deploy.config import MasterConfig, NodeConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.deploy.garbage_collection import collect_periodically, configure_collector
+from livehist.deploy.result_memory import configure_results
 from livehist.errors import LivehistError
+from livehist.merging.processes import MergeForkServer
+from livehist.merging.store import ResultStore
 from livehist.metrics import CERTIFICATE_EXPIRY
 from livehist.outputs.partial import warm_up
 from livehist.system.pinned_directory import pin_directory
-from livehist.system.spool import configure_spool
 from livehist.tasks import run_all
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
@@ -44,14 +46,14 @@ def run_node(config: NodeConfig) -> None:
     faulthandler.register(signal.SIGUSR1)
     raise_file_limit()
     configure_allocator()
-    configure_spool(Path(config.state_directory), config.result_memory_bytes)
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL_SECONDS)
+    merge_server = configure_results(config)
     with lock_state_directory(Path(config.state_directory)):
         if isinstance(config, MasterConfig):
             pin_directory(Path(config.state_directory))
         _serve_metrics(config)
         with contextlib.suppress(asyncio.CancelledError):
-            uvloop.run(_serve_node(config))
+            uvloop.run(_serve_node(config, merge_server))
     logger.info("stopped")
 
 
@@ -67,17 +69,19 @@ def load_credentials(config: NodeConfig) -> Credentials:
     return load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
 
 
-async def _serve_node(config: NodeConfig) -> None:
+async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-blocking"))
     _cancel_on_signals()
     network = TcpNetwork(load_credentials(config), config.routes)
     async with contextlib.AsyncExitStack() as resources:
-        assembly, _ = await asyncio.gather(assemble_node(config, network, resources), asyncio.to_thread(warm_up))
+        assembly, _ = await asyncio.gather(
+            assemble_node(config, network, resources, ResultStore(merge_server)), asyncio.to_thread(warm_up)
+        )
         configure_collector()
         resources.push_async_callback(network.close)
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
-        services = [service() for service in assembly.services]
+        services = [service() for service in assembly.services] + ([merge_server.supervise()] if merge_server else [])
         await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])
 
 

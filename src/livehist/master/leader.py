@@ -13,7 +13,6 @@ from livehist.catalog.cluster_scan import SiteLocation
 from livehist.catalog.friends import list_with_friends
 from livehist.catalog.service import CatalogService
 from livehist.control.commands import Send
-from livehist.control.relay import answer_delivery
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
@@ -36,6 +35,8 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.term_log import TermLog
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
+from livehist.merging.handles import EncodedPartial
+from livehist.merging.store import ResultStore
 from livehist.model.client_messages import Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, Report
@@ -44,11 +45,10 @@ from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
 from livehist.model.queries import FailureKind, Status
-from livehist.outputs.partial import Partial
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import RequestLog
-from livehist.tasks import TaskSet, get_time, map_bounded, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time, map_bounded
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -69,6 +69,7 @@ class Leader:
         blobs: ReplicatedBlobStore,
         plans: PlanCache,
         network: Network,
+        results: ResultStore,
     ) -> None:
         self._requests = RequestLog(store)
         self.tasks = TaskSet()
@@ -83,7 +84,7 @@ class Leader:
         self._network = network
         self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
         self._retention_clock = RetentionClock(store, settings.retention_seconds)
-        storage = QueryStorage(store, blobs, settings.retention_seconds, self._retention_clock.get_commit_time)
+        storage = QueryStorage(store, blobs, settings.retention_seconds, self._retention_clock.get_commit_time, results)
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
@@ -181,8 +182,7 @@ class Leader:
                 await confirmation
         match request.message:
             case DeliverPartial() as delivery:
-                receipt = self._receive_batch(delivery, request.payload)
-                return await answer_delivery(self.tasks, len(request.payload), receipt)
+                return Reply(await self._receive_batch(delivery, request.payload))
             case LocateRoots(excluded_roots, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
             case LocateRoots(roots):
@@ -220,11 +220,8 @@ class Leader:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
     async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> Receipt:
-        job_id, site = delivery.job_id, delivery.sender
-        try:
-            batch = await run_in_thread_if_large(len(payload), Partial.decode, payload)
-        except Exception as error:
-            self._machine.fail_job(job_id, error)
+        job_id, site, batch = delivery.job_id, delivery.sender, EncodedPartial(delivery.summary, [payload])
+        if not await batch.is_intact():
             return Receipt(self._machine.incarnation, is_accepted=False)
         if (job := self._machine.jobs.get(job_id)) and (not job.has_plan or self._get_committer(job_id).is_suspended):
             raise UnavailableError(f"the plan or the saved outputs of job {job_id} are not loaded")

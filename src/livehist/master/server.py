@@ -13,6 +13,7 @@ from livehist.master.leader import Leader
 from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.master.settings import LeaderSettings
+from livehist.merging.store import ResultStore
 from livehist.model import client_messages
 from livehist.model.codec import decode
 from livehist.model.control_messages import Report
@@ -60,10 +61,12 @@ class MasterServer:
         can_vote: Callable[[], Awaitable[bool]] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         is_rejoining: Callable[[], bool] = bool,
+        results: ResultStore | None = None,
     ) -> None:
         self._settings = settings
         self._network = network
         self._blobs = blobs
+        self._results = results or ResultStore()
         self._can_vote = can_vote
         self._is_disk_hung = is_disk_hung
         is_sole_master = len(settings.master_addresses) == 1
@@ -171,7 +174,7 @@ class MasterServer:
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
         blobs = self._open_blobs(store.term)
-        self._leader = Leader(self._settings, store, blobs, self._plans, self._network)
+        self._leader = Leader(self._settings, store, blobs, self._plans, self._network, self._results)
         self._leader.tasks.spawn(self._peers.check_majority(blobs.replicas))
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))

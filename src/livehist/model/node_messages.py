@@ -3,6 +3,7 @@
 from enum import StrEnum
 
 from msgspec import Struct
+from pyroaring import BitMap
 
 from livehist.model.message import Message
 from livehist.model.plans import PlanKey
@@ -15,6 +16,15 @@ class FlushReason(StrEnum):
     RECOVERY = "recovery"  # A restarted sub-master found the batch in its log.
 
 
+class PartialSummary(Struct, frozen=True, array_like=True):
+    """The properties of a `Partial`, and the checksum of its encoding."""
+
+    coverage: BitMap
+    byte_count: int
+    entry_count: int
+    checksum: int
+
+
 class DeliverPartial(Message):
     """From a child to its parent. The payload is an encoded `Partial`.
 
@@ -23,6 +33,7 @@ class DeliverPartial(Message):
 
     job_id: str
     sender: str
+    summary: PartialSummary
     reason: FlushReason = FlushReason.FINAL
     collected_bytes: int = 0
 

@@ -67,6 +67,10 @@ class Partial:
         coverage_bytes = min(2 * len(self.coverage), self.coverage.max() // 8 if self.coverage else 0)
         return 64 + coverage_bytes + self.outputs.byte_count + REFERENCE_BYTES * sum(map(len, self.derived.values()))
 
+    @property
+    def entry_count(self) -> int:
+        return self.outputs.entry_count
+
     def count_heap_bytes(self) -> int:
         """Return the part of `byte_count` that is outside segments, and so cannot spill to disk."""
         return self.byte_count - _count_segment_bytes(self.outputs.root)

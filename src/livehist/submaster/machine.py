@@ -9,12 +9,13 @@ from pyroaring import BitMap
 from livehist import metrics
 from livehist.control.commands import Merge, Send
 from livehist.control.uplink import Uplink
+from livehist.merging.handles import PartialHandle
 from livehist.model.control_messages import Directive, Report
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
 from livehist.model.members import Member
-from livehist.model.node_messages import FlushReason, Receipt
+from livehist.model.node_messages import FlushReason, PartialSummary, Receipt
 from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
@@ -36,7 +37,7 @@ class LogBatch:
     """
 
     batch: Batch
-    merge: Merge
+    merge: Merge[PartialHandle]
 
 
 @dataclass(slots=True)
@@ -52,7 +53,7 @@ class DeleteBatches:
     names: list[str]
 
 
-Command = Send | Merge | LogBatch | DeliverBatch | DeleteBatches | Round
+Command = Send | Merge[PartialHandle] | LogBatch | DeliverBatch | DeleteBatches | Round
 
 
 class SubmasterMachine:
@@ -73,10 +74,10 @@ class SubmasterMachine:
         self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
         self._reported_queue_lengths: dict[str, int] = {}  # By job ID, the least recently reported first.
 
-    def recover_batch(self, name: str, coverage: BitMap) -> None:
+    def recover_batch(self, name: str, summary: PartialSummary) -> None:
         """Take over a batch that an earlier incarnation logged. Call this before any other input."""
         job_id = parse_job_id(name)
-        self._get_outbox(job_id).batches.append(Batch(name, job_id, coverage))
+        self._get_outbox(job_id).batches.append(Batch(name, job_id, summary.coverage, summary=summary))
 
     def receive_report(self, report: Report, now: float) -> None:
         for events in self.packetizer.receive_report(report, now):
@@ -119,33 +120,33 @@ class SubmasterMachine:
                     self.packetizer.apply_flush_order(job_id, job_directive.flush_order, now)
         self._is_report_due |= self.uplink.needs_snapshot
 
-    def receive_partial(self, job_id: str, sender: str, partial: Partial) -> bool:
+    def receive_partial(self, job_id: str, sender: str, partial: PartialHandle) -> bool:
         if not self.packetizer.accept_delivery(job_id, sender, partial.coverage):
             return False
         self._add_partial(job_id, partial)
         return True
 
-    def finish_round(self, round_: Round, partial: Partial, now: float) -> bool:
+    def finish_round(self, round_: Round, partial: PartialHandle, now: float) -> bool:
         if not self.packetizer.accept_round(round_, partial.coverage, now):
             return False
         self._add_partial(round_.job_id, partial)
         return True
 
-    def finish_merge(self, merge: Merge, partial: Partial) -> None:
+    def finish_merge(self, merge: Merge[PartialHandle], partial: PartialHandle) -> None:
         if merge.job_id in self._outboxes:
             self._get_outbox(merge.job_id).buffer.finish_merge(merge, partial)
 
-    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
+    def fail_merge(self, merge: Merge[PartialHandle], failure: ChunkFailure | None) -> None:
         if merge.job_id in self._outboxes:
             self._discard_chunks(merge.job_id, merge.coverage)
-            self.uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
+            self.uplink.add_events(JobEvents(merge.job_id, failures=[failure] if failure else []))
             self._report_job(merge.job_id)
 
     def finish_logging(self, batch: Batch) -> None:
         if outbox := self._release_batch(batch):
             outbox.has_log_error = False
 
-    def fail_logging(self, batch: Batch, partial: Partial, now: float) -> None:
+    def fail_logging(self, batch: Batch, partial: PartialHandle, now: float) -> None:
         """Keep `partial` in memory until the disk accepts it."""
         if outbox := self._release_batch(batch):
             outbox.batches.remove(batch)
@@ -207,7 +208,7 @@ class SubmasterMachine:
         self._unreported_job_ids[job_id] = None
         self._is_report_due |= is_urgent
 
-    def _add_partial(self, job_id: str, partial: Partial) -> None:
+    def _add_partial(self, job_id: str, partial: PartialHandle) -> None:
         outbox = self._get_outbox(job_id)
         outbox.collected_bytes += partial.byte_count
         outbox.buffer.add_partial(partial)
@@ -252,7 +253,7 @@ class SubmasterMachine:
             self._commands.append(merge)
         self.packetizer.set_merging_bytes(job_id, buffer.merging_bytes)
 
-    def _seal_batch(self, outbox: Outbox, merge: Merge) -> None:
+    def _seal_batch(self, outbox: Outbox, merge: Merge[PartialHandle]) -> None:
         self._batch_count += 1
         name = format_batch_name(merge.job_id, self.packetizer.incarnation, self._batch_count)
         batch = Batch(name, merge.job_id, merge.coverage, outbox.reason, outbox.collected_bytes, is_busy=True)

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from livehist.control.merge_buffer import MergeBuffer
-from livehist.model.node_messages import FlushReason
+from livehist.merging.handles import PartialHandle
+from livehist.model.node_messages import FlushReason, PartialSummary
 
 
 @dataclass(slots=True, eq=False)
@@ -21,6 +22,7 @@ class Batch:
     coverage: BitMap
     reason: FlushReason = FlushReason.RECOVERY
     collected_bytes: int = 0  # Of the workers' partials.
+    summary: PartialSummary | None = None  # Once it has been encoded.
     receiver_incarnation: str | None = None
     is_busy: bool = False
 
@@ -35,7 +37,7 @@ def parse_job_id(batch_name: str) -> str:
 
 class Outbox:
     def __init__(self, job_id: str) -> None:
-        self.buffer = MergeBuffer(job_id)
+        self.buffer = MergeBuffer[PartialHandle](job_id)
         self.batches: list[Batch] = []
         self.retry_at = -math.inf
         self.has_log_error = False

@@ -1,6 +1,7 @@
 """Performs the I/O that the sub-master's state machine asks for."""
 
 import asyncio
+import functools
 import logging
 import secrets
 from collections.abc import Callable
@@ -13,7 +14,6 @@ from livehist.control.relay import (
     CALL_TIMEOUT_SECONDS,
     ArtifactCache,
     accept_profile,
-    answer_delivery,
     compute_delivery_timeout,
     isolate_merge_errors,
     perform_merge,
@@ -21,23 +21,26 @@ from livehist.control.relay import (
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, NotFoundError
 from livehist.file_service.derived_service import FileServer
+from livehist.merging.handles import EncodedPartial, PartialHandle
+from livehist.merging.store import ResultStore
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived_messages import LocateRoots, RelayCall
 from livehist.model.members import Member
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, Receipt
-from livehist.outputs.partial import Partial, warm_up
+from livehist.model.node_messages import DeliverPartial, GetArtifacts, PartialSummary, PreloadArtifacts, Receipt
+from livehist.outputs.partial import warm_up
 from livehist.storage.interface import BlobStore
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
-from livehist.submaster.outbox import Batch
+from livehist.submaster.outbox import Batch, parse_job_id
 from livehist.submaster.root_relay import handle_root_request
 from livehist.submaster.rounds import Round
 from livehist.submaster.shard_gather import perform_round
 from livehist.submaster.site_identity import SiteIdentity
-from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
+from livehist.system.checksum import compute_checksum
+from livehist.tasks import TaskSet, get_time
 from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -59,6 +62,7 @@ class SubmasterServer:
         file_service: FileServer,
         identity_file: IdentityFile | None = None,
         is_disk_hung: Callable[[], bool] = bool,
+        results: ResultStore | None = None,
     ) -> None:
         member = Member("", site, address, secrets.token_hex(8), roots=tuple(file_service.root_names))
         self._machine = SubmasterMachine(member, master_addresses, profile)
@@ -67,6 +71,7 @@ class SubmasterServer:
         self._identity = SiteIdentity(identity_file or IdentityFile())
         self._network = network
         self._batch_log = batch_log
+        self._results = results or ResultStore()
         self._file_service = file_service
         self._artifacts = ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES)
         self._tasks = TaskSet()
@@ -102,9 +107,8 @@ class SubmasterServer:
 
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
-            case DeliverPartial(job_id, sender):
-                receipt = self._receive_partial(job_id, sender, request.payload)
-                return await answer_delivery(self._tasks, len(request.payload), receipt)
+            case DeliverPartial(job_id, sender, summary):
+                return Reply(await self._receive_partial(job_id, sender, EncodedPartial(summary, [request.payload])))
             case GetArtifacts(digests):
                 return await self._artifacts.answer_request(digests)
             case LocateRoots() | RelayCall():
@@ -125,24 +129,25 @@ class SubmasterServer:
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
 
-    async def _receive_partial(self, job_id: str, sender: str, payload: Buffer) -> Receipt:
+    async def _receive_partial(self, job_id: str, sender: str, partial: EncodedPartial) -> Receipt:
         is_accepted = False
         with self._machine.packetizer.isolate_errors(job_id):
-            partial = await run_in_thread_if_large(len(payload), Partial.decode, payload)
-            is_accepted = self._machine.receive_partial(job_id, sender, partial)
-        metrics.record_delivery(len(payload), is_accepted)
+            is_accepted = await partial.is_intact() and self._machine.receive_partial(job_id, sender, partial)
+        metrics.record_delivery(count_bytes(partial.content), is_accepted)
         self._schedule_commands()
         return Receipt(self._machine.packetizer.incarnation, is_accepted)
 
     async def _recover_batches(self) -> None:
         for name in sorted(await self._batch_log.list_names()):
             try:
-                partial = await asyncio.to_thread(Partial.decode, await self._read_batch(name))
+                partial = await self._results.decode(parse_job_id(name), content := await self._read_batch(name))
             except Exception as error:
                 logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", name, error)
                 await self._delete_batches([name])
             else:
-                self._machine.recover_batch(name, partial.coverage)
+                checksum = await asyncio.to_thread(compute_checksum, [content])
+                summary = PartialSummary(partial.coverage, partial.byte_count, partial.entry_count, checksum)
+                self._machine.recover_batch(name, summary)
 
     def _tick(self) -> None:
         self._machine.tick(get_time())
@@ -180,24 +185,28 @@ class SubmasterServer:
                 case DeleteBatches(names):
                     self._tasks.spawn(self._delete_batches(names))
 
-    async def _merge_partials(self, merge: Merge) -> None:
-        if (partial := await perform_merge(self._machine, merge)) is not None:
+    async def _perform_merge(self, merge: Merge[PartialHandle]) -> PartialHandle | None:
+        return await perform_merge(self._machine, merge, functools.partial(self._results.merge, merge.job_id))
+
+    async def _merge_partials(self, merge: Merge[PartialHandle]) -> None:
+        if (partial := await self._perform_merge(merge)) is not None:
             self._machine.finish_merge(merge, partial)
         self._schedule_commands()
 
     async def _perform_round(self, round_: Round) -> None:
-        await perform_round(self._machine, self._network, round_)
+        await perform_round(self._machine, self._network, self._results, round_)
         self._execute_commands()
 
-    async def _log_batch(self, batch: Batch, merge: Merge) -> None:
-        if (partial := await perform_merge(self._machine, merge)) is not None:
+    async def _log_batch(self, batch: Batch, merge: Merge[PartialHandle]) -> None:
+        if (partial := await self._perform_merge(merge)) is not None:
             with isolate_merge_errors(self._machine, merge):
+                partial = await self._results.encode(batch.job_id, partial)  # It frees the decoded form.
                 await self._log_and_deliver_batch(batch, partial)
         self._execute_commands()
 
-    async def _log_and_deliver_batch(self, batch: Batch, partial: Partial) -> None:
+    async def _log_and_deliver_batch(self, batch: Batch, partial: EncodedPartial) -> None:
         """The content travels during the write, but the master receives the batch only after the fsync (P2)."""
-        content = await run_in_thread_if_large(partial.byte_count, partial.encode)
+        content, batch.summary = partial.content, partial.summary
         message: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
         uplink, delivery = self._machine.uplink, None
         if get_time() < uplink.lease_deadline:
@@ -227,7 +236,10 @@ class SubmasterServer:
         self._execute_commands()
 
     def _build_delivery(self, batch: Batch) -> DeliverPartial:
-        return DeliverPartial(batch.job_id, self._machine.uplink.name, batch.reason, batch.collected_bytes)
+        assert batch.summary is not None
+        return DeliverPartial(
+            batch.job_id, self._machine.uplink.name, batch.summary, batch.reason, batch.collected_bytes
+        )
 
     async def _send_batch(
         self, batch: Batch, address: str, message: OutgoingMessage, content: list[Buffer]

@@ -1,4 +1,4 @@
-"""Large buffers: on the heap within this process's budget, and in mapped temporary files beyond it.
+"""Large buffers: on the heap within a daemon's budget, and in mapped temporary files beyond it.
 
 The kernel caches those files while it has memory, and writes them to disk when it has not. A process that has not
 called `configure_spool` has no budget. See journal/segmented-partials.md.
@@ -6,10 +6,11 @@ called `configure_spool` has no budget. See journal/segmented-partials.md.
 
 import logging
 import math
+import mmap
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -29,20 +30,28 @@ logger = logging.getLogger(__name__)
 class _Budget:
     files: SpoolFiles | None = None
     max_bytes: float = math.inf
-    used_bytes: int = 0
+    usages: memoryview = field(default_factory=lambda: create_usages(1))
+    index: int = 0  # Of this process in `usages`.
+
+
+def create_usages(process_count: int) -> memoryview:
+    """Return a byte count for each process that shares a budget. Forked processes share its memory."""
+    return memoryview(mmap.mmap(-1, 8 * process_count)).cast("q")
 
 
 _budget = _Budget()
 _budget_lock = threading.RLock()  # A finalizer can run in the thread that holds it.
 
 
-def configure_spool(directory: Path, max_memory_bytes: int) -> None:
+def configure_spool(directory: Path, max_memory_bytes: int, usages: memoryview | None = None, index: int = 0) -> None:
     _budget.files, _budget.max_bytes = SpoolFiles(directory), max_memory_bytes
+    if usages is not None:
+        _budget.usages, _budget.index, usages[index] = usages, index, 0
 
 
 def has_memory(byte_count: int) -> bool:
     """A buffer may take a quarter of the remaining budget, so that large buffers leave some to smaller ones."""
-    return byte_count < MIN_SPILLED_BYTES or _budget.used_bytes + 4 * byte_count <= _budget.max_bytes
+    return byte_count < MIN_SPILLED_BYTES or sum(_budget.usages) + 4 * byte_count <= _budget.max_bytes
 
 
 def track_memory(array: NDArray[Any]) -> None:
@@ -54,7 +63,7 @@ def track_memory(array: NDArray[Any]) -> None:
 
 def _add_used_bytes(budget: _Budget, byte_count: int) -> None:
     with _budget_lock:
-        budget.used_bytes += byte_count
+        budget.usages[budget.index] += byte_count
 
 
 def allocate_buffer(size: int) -> memoryview:

@@ -9,6 +9,7 @@ from livehist.control.commands import Merge
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
+from livehist.merging.handles import PartialHandle
 from livehist.model.codec import Buffer
 from livehist.model.job_directives import Contribution, JobDirective
 from livehist.model.job_events import JobEvents
@@ -23,7 +24,7 @@ MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
 class Deliver:
     """Perform `merge`, send the result to the sub-master at `address`, and call `finish_delivery`."""
 
-    merge: Merge
+    merge: Merge[Partial]
     address: str
 
 
@@ -32,7 +33,7 @@ class FrozenPartial:
     """The outputs that a worker contributes to a round. `shards` are encoded, or empty if one is too large."""
 
     contribution: Contribution
-    buffer: MergeBuffer
+    buffer: MergeBuffer[Partial]
     is_split_started: bool = False
     shards: list[list[Buffer]] | None = None
 
@@ -41,11 +42,11 @@ class FrozenPartial:
 class Split:
     """Perform `merge`, set `frozen.shards` to the shards of the result, and call `finish_merge`."""
 
-    merge: Merge
+    merge: Merge[Partial]
     frozen: FrozenPartial
 
 
-OutputCommand = Merge | Split | Deliver
+OutputCommand = Merge[Partial] | Split | Deliver
 
 
 class _JobOutputs:
@@ -53,17 +54,17 @@ class _JobOutputs:
 
     def __init__(self, job_id: str) -> None:
         self.unclaimed: list[Partial] = []
-        self.buffer = MergeBuffer(job_id)
-        self.deliveries: list[Merge] = []
+        self.buffer = MergeBuffer[Partial](job_id)
+        self.deliveries: list[Merge[Partial]] = []
         self.frozen: FrozenPartial | None = None
         self._job_id = job_id
         self._attached_coverage = BitMap()
 
-    def list_buffers(self) -> list[MergeBuffer]:
+    def list_buffers(self) -> list[MergeBuffer[Partial]]:
         return [self.buffer, self.frozen.buffer] if self.frozen else [self.buffer]
 
     def compute_coverage(self) -> BitMap:
-        items: list[MergeBuffer | Partial | Merge] = [*self.list_buffers(), *self.unclaimed, *self.deliveries]
+        items: list[PartialHandle | MergeBuffer[Partial]] = [*self.list_buffers(), *self.unclaimed, *self.deliveries]
         return BitMap().union(*(item.coverage for item in items))
 
     def confirm_claims(self, chunks: BitMap) -> None:
@@ -188,18 +189,18 @@ class OutputMachine:
         final_job_ids = (job_id for job_id, job_report in job_reports.items() if job_report.is_final)
         return {job_id: content for job_id in final_job_ids if (content := self._jobs[job_id].encode_attachment())}
 
-    def finish_merge(self, merge: Merge, partial: Partial) -> None:
+    def finish_merge(self, merge: Merge[Partial], partial: Partial) -> None:
         if job := self._jobs.get(merge.job_id):
             for buffer in job.list_buffers():
                 buffer.finish_merge(merge, partial)
 
-    def fail_merge(self, merge: Merge, failure: ChunkFailure) -> None:
+    def fail_merge(self, merge: Merge[Partial], failure: ChunkFailure | None) -> None:
         if job := self._jobs.get(merge.job_id):
             self._discard_chunks(job, merge.coverage)
-            self._uplink.add_events(JobEvents(merge.job_id, failures=[failure]))
+            self._uplink.add_events(JobEvents(merge.job_id, failures=[failure] if failure else []))
             self.is_report_due = True
 
-    def finish_delivery(self, merge: Merge) -> None:
+    def finish_delivery(self, merge: Merge[Partial]) -> None:
         job = self._jobs[merge.job_id]
         job.deliveries.remove(merge)
         # The sub-master needs to know at once only if it can then request another partial.

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, compute_delivery_timeout, isolate_merge_errors, perform_merge
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
+from livehist.merging.handles import EncodedPartial
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
-from livehist.outputs.partial import Partial
+from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.shards import split_partial
 from livehist.system.spool import store_buffers
 from livehist.tasks import TaskSet, get_time, run_all, run_in_thread_if_large, run_with_background
@@ -34,6 +35,11 @@ def _encode_shards(partial: Partial, contribution: Contribution) -> list[list[Bu
     """Return no shards if one of them exceeds `contribution.max_shard_bytes`."""
     shards = [shard.encode() for shard in split_partial(partial, contribution.shard_count)]
     return shards if max(map(count_bytes, shards)) <= contribution.max_shard_bytes else []
+
+
+async def _merge_in_thread(partials: list[Partial]) -> Partial:
+    inputs = (partials.pop(0) for _ in range(len(partials)))  # Each is freed once it has been added.
+    return await run_in_thread_if_large(sum(partial.byte_count for partial in partials), merge_partials, inputs)
 
 
 class _ShardTotal:
@@ -94,8 +100,8 @@ class OutputServer:
             return await self._sum_shard(message)
         return ShardSum(), await self._wait_for_shard(message)
 
-    async def _split_partial(self, merge: Merge, frozen: FrozenPartial) -> None:
-        if (partial := await perform_merge(self._machine, merge)) is not None:
+    async def _split_partial(self, merge: Merge[Partial], frozen: FrozenPartial) -> None:
+        if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             contribution = frozen.contribution
             with isolate_merge_errors(self._machine, merge):
                 frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, contribution)
@@ -146,23 +152,23 @@ class OutputServer:
         shard_sum, content = await self._supply_shard(request)
         return Response(shard_sum, await run_in_thread_if_large(count_bytes(content), store_buffers, content))
 
-    async def _merge_partials(self, merge: Merge) -> None:
-        if (partial := await perform_merge(self._machine, merge)) is not None:
+    async def _merge_partials(self, merge: Merge[Partial]) -> None:
+        if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             self._machine.finish_merge(merge, partial)
         self._execute_commands()
 
-    async def _deliver_partial(self, merge: Merge, address: str) -> None:
+    async def _deliver_partial(self, merge: Merge[Partial], address: str) -> None:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
-        if (partial := await perform_merge(self._machine, merge)) is not None:
+        if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             with isolate_merge_errors(self._machine, merge):
-                content = await run_in_thread_if_large(partial.byte_count, partial.encode)
+                encoded = await run_in_thread_if_large(partial.byte_count, EncodedPartial.from_partial, partial)
                 del partial
-                await self._send_partial(merge.job_id, address, content)
+                await self._send_partial(merge.job_id, address, encoded)
         self._machine.finish_delivery(merge)
         self._execute_commands()
 
-    async def _send_partial(self, job_id: str, address: str, content: list[Buffer]) -> None:
-        message = DeliverPartial(job_id, self._name)
+    async def _send_partial(self, job_id: str, address: str, partial: EncodedPartial) -> None:
+        message, content = DeliverPartial(job_id, self._name, partial.summary), partial.content
         for _ in range(DELIVERY_ATTEMPT_COUNT):
             try:
                 call = self._network.call(

@@ -5,31 +5,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, MAX_QUICK_DELIVERY_BYTES, ArtifactCache, answer_delivery
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, ArtifactCache
 from livehist.deploy import garbage_collection
 from livehist.deploy.garbage_collection import MAX_DEFERRAL_SECONDS
 from livehist.errors import UnavailableError
 from livehist.model.codec import encode
 from livehist.model.message import Done
-from livehist.model.node_messages import Receipt
 from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
 from livehist.worker.output_server import DELIVERY_ATTEMPT_COUNT, OutputServer
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 SLOW_SECONDS = 10 * CALL_TIMEOUT_SECONDS
-
-
-@run_with_virtual_clock
-async def test_delivery_is_answered_with_trailers_while_it_is_decoded():
-    async def decode_slowly():
-        await asyncio.sleep(SLOW_SECONDS)
-        return Receipt("leader", is_accepted=True)
-
-    started_at = get_time()
-    reply = await answer_delivery(TaskSet(), MAX_QUICK_DELIVERY_BYTES + 1, decode_slowly())
-    assert get_time() == started_at
-    assert await reply.message == Receipt("leader", is_accepted=True)
 
 
 @pytest.mark.parametrize(("parent_address", "attempt_count"), [("site", 1), ("other site", DELIVERY_ATTEMPT_COUNT)])
@@ -43,7 +30,8 @@ async def test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_ther
 
     timeouts, stall_seconds, started_at = [], 4 * CALL_TIMEOUT_SECONDS, get_time()
     machine, network = SimpleNamespace(parent_address=parent_address), SimpleNamespace(call=call_stalled_site)
-    await OutputServer(machine, "worker", network, TaskSet(), None)._send_partial("job", "site", [bytes(10**6)] * 70)
+    partial = SimpleNamespace(summary=None, content=[bytes(10**6)] * 70)
+    await OutputServer(machine, "worker", network, TaskSet(), None)._send_partial("job", "site", partial)
     assert len(timeouts) == attempt_count
     assert (get_time() - started_at >= stall_seconds) == (parent_address == "site")
 

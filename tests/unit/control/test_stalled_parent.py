@@ -67,10 +67,10 @@ async def test_delivery_outlasts_any_stall_of_its_parent(role, has_directives):
     uplink = Uplink("child", build_member("child", incarnation="child"))
     if role == "worker":
         server = OutputServer(OutputMachine(uplink), "child", network, TaskSet(), None)
-        delivery = server._send_partial("job", "parent:1", [b""])
+        delivery = server._send_partial("job", "parent:1", SimpleNamespace(summary=None, content=[b""]))
     else:
         server = SimpleNamespace(_machine=SimpleNamespace(uplink=uplink), _network=network, _deliveries={})
-        batch, message = SimpleNamespace(name="batch"), DeliverPartial("job", "child")
+        batch, message = SimpleNamespace(name="batch"), DeliverPartial("job", "child", None)
         delivery = SubmasterServer._send_batch(server, batch, "parent:1", message, [b""])
     await run_with_background(delivery, send_directives())
     assert bool(failure_times) == has_directives

@@ -11,6 +11,7 @@ from livehist.master.drains import _has_blobs_of
 from livehist.master.peers import MAX_RESIGNATION_COUNT, Peers
 from livehist.master.queries.records import QueryDefinition, QueryState
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.total import Total
 from livehist.master.queries.views import ViewPublisher
 from livehist.model.client_messages import GetView
 from livehist.model.message import Done
@@ -133,7 +134,8 @@ async def test_request_for_the_final_view_is_not_answered_with_that_of_a_resumed
     async with query.lock:
         reply = asyncio.create_task(ViewPublisher().get_view(query, GetView("id", wait_seconds=1.0, final_only=True)))
         await asyncio.sleep(0.1)
-        query.state, query.total = replace(query.state, info=replace(info, status=Status.QUEUED, sequence=1)), Partial()
+        query.state = replace(query.state, info=replace(info, status=Status.QUEUED, sequence=1))
+        query.total = Total(Partial(), 0, {}, {})
     assert (await reply).message == Done()
 
 

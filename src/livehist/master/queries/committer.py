@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from collections import Counter
 from collections.abc import Callable
 
 from livehist import metrics
@@ -13,16 +12,18 @@ from livehist.errors import DiskFullError, OutputError, ProtocolError, Unavailab
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
-from livehist.master.queries.commit_draft import CommitDraft
+from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder
 from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.status import replaces_request
 from livehist.master.queries.stored_query import StoredQuery
+from livehist.merging.handles import EncodedPartial
+from livehist.merging.interface import PartialLostError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import count_bytes
 from livehist.model.queries import Status
-from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import TaskSet, get_time, run_in_thread_if_large
+from livehist.tasks import TaskSet, get_time
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
@@ -33,12 +34,6 @@ MAX_STOP_SECONDS = 4.0  # For the flush of small outputs.
 STOP_TRANSFER_COUNT = 3  # Large outputs may follow an earlier batch, and then travel to a sub-master and to the leader.
 MAX_STOPPED_PUBLICATION_SECONDS = 60.0
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
-# A quota does not end a publication, so its command must not hide the user's.
-_REPLACEMENTS = {
-    (Status.STOPPED, Status.CANCELLED),
-    (Status.INCOMPLETE, Status.CANCELLED),
-    (Status.INCOMPLETE, Status.STOPPED),
-}
 
 
 class Committer:
@@ -63,10 +58,7 @@ class Committer:
         self._publisher = publisher
         self._tasks = tasks
         self._check_disk_share = check_disk_share
-        self._batches: list[Partial] = []
-        self._merge_lock = asyncio.Lock()  # Held to change or remove items of `_batches`, but not to append one.
-        self._merge_error: Exception | None = None  # After it, the first of `_batches` may be half merged.
-        self._event_count_by_site: Counter[str] = Counter()
+        self._builder = DraftBuilder(query.results, query.id)
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
         self._end_requested_at = math.inf
@@ -81,25 +73,24 @@ class Committer:
         self.job.set_plan(plan)
         self._wakeup.set()  # A plan without chunks completes the query.
 
-    def add_batch(self, site: str, batch: Partial) -> None:
+    def add_batch(self, site: str, batch: EncodedPartial) -> None:
         """Queue a batch that the state machine has accepted."""
-        if not self._batches and self._next_commit_at == -math.inf:
+        if not self._builder.batches and self._next_commit_at == -math.inf:
             self.query.record_event("first batch received")
         if self._has_all_batches():
             self.query.record_event("last batch received")
             for text in self._machine.flush_schedules[self.job.spec.id].statistics.format_events():
                 self.query.record_event(text)
-        self._batches.append(batch)
-        self._event_count_by_site[site] += self.job.plan.count_events(batch.coverage)
+        self._builder.add_batch(batch, site, self.job.plan.count_events(batch.coverage))
         self.job.estimator.partial_bytes = batch.byte_count  # No report announces a batch that no order asked for.
         self.backlog_bytes += batch.byte_count
-        if len(self._batches) > 1 and self.backlog_bytes > SMALL_BLOB_BYTES:
-            self._tasks.spawn(self._merge_waiting_batch())
+        if self.backlog_bytes > SMALL_BLOB_BYTES:
+            self._tasks.spawn(self._builder.merge_early())
         self._wakeup.set()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
-        """The first command wins, unless `_REPLACEMENTS` has both. `commit` is that of the client's request."""
-        if self._end_command is None or (self._end_command.status, command.status) in _REPLACEMENTS:
+        """The first command wins, unless `replaces_request`. `commit` is that of the client's request."""
+        if self._end_command is None or replaces_request(self._end_command.status, command.status):
             self._end_command, self._end_commit, self._end_requested_at = command, commit, get_time()
         self._wakeup.set()
 
@@ -134,12 +125,12 @@ class Committer:
             await self._wait_for_plan_if_published()
             if self._end_command is not None and self._end_command.status is Status.STOPPED:
                 await self._flush_finished_chunks()
-            is_idle = not (self._batches or self._is_ending() or self._has_outdated_plan())
+            is_idle = not (self._builder.batches or self._is_ending() or self._has_outdated_plan())
             is_published = is_idle and await self._publish_datasets()
             async with self.query.lock:
                 if self._end_command is not None or self._has_outdated_plan():
                     self._machine.end_job(self.job.spec.id)
-                if self._batches and not self.is_suspended:
+                if self._builder.batches and not self.is_suspended:
                     await self._commit_batches()
                 elif is_published:
                     await self.query.commit_status(Status.COMPLETE)
@@ -208,7 +199,7 @@ class Committer:
 
     async def _wait_until_due(self) -> None:
         while self._end_command is None and not (self._has_all_batches() or self._has_outdated_plan()):
-            delay = min(self._next_commit_at - get_time(), BLOCKED_CHECK_SECONDS) if self._batches else None
+            delay = min(self._next_commit_at - get_time(), BLOCKED_CHECK_SECONDS) if self._builder.batches else None
             # A query can only become incomplete once its batches are saved, however long its `view_interval` is.
             is_blocked = get_time() >= self._committed_at + BLOCKED_CHECK_SECONDS and self.job.has_all_readable_batches
             if delay is not None and (delay <= 0.001 or is_blocked):
@@ -254,16 +245,6 @@ class Committer:
             async with asyncio.timeout(timeout):
                 await self._wakeup.wait()
 
-    async def _merge_waiting_batch(self) -> None:
-        """Add the second waiting batch to the first. The commit reports any error."""
-        async with self._merge_lock:
-            if len(self._batches) > 1 and self._merge_error is None:
-                try:
-                    await run_in_thread_if_large(self.backlog_bytes, self._batches[0].merge, self._batches[1])
-                    del self._batches[1]
-                except Exception as error:
-                    self._merge_error = error
-
     async def _wait_for_last_batches(self) -> None:
         """Saving a large live total would delay the final one, so wait for the last batches if the next view can."""
         if self.backlog_bytes <= SMALL_BLOB_BYTES:
@@ -276,25 +257,22 @@ class Committer:
                 return
             await self._wait_for_wakeup(timeout)
 
-    async def _fill_draft(self, draft: CommitDraft) -> int:
-        """Add the waiting batches, and return the part of `backlog_bytes` that is in `draft`."""
-        async with self._merge_lock:
-            if self._merge_error is not None:
-                raise self._merge_error
-            batches, self._batches, byte_count = self._batches, [], self.backlog_bytes
-            draft.event_count_by_site, self._event_count_by_site = self._event_count_by_site, Counter()
-        await run_in_thread_if_large(byte_count + draft.previous.byte_count, draft.set_batches, batches)
-        return byte_count
+    async def _build_draft(self) -> tuple[CommitDraft, int]:
+        """Return a draft with the waiting batches, and their part of `backlog_bytes`."""
+        builder, self._builder = self._builder, DraftBuilder(self.query.results, self.query.id)
+        while True:
+            with contextlib.suppress(PartialLostError):
+                draft = await builder.build_draft(await self.query.load_total(), len(self.query.state.blobs))
+                return draft, builder.byte_count
 
     async def _commit_batches(self) -> None:
-        is_first = not self.query.state.coverage
+        previous_coverage = self.query.state.coverage
         spacing_seconds = min(len(self._machine.jobs) / MAX_COMMITS_PER_SECOND, MAX_COMMIT_SPACING_SECONDS)
         self._next_commit_at = get_time() + max(self.job.spec.options.view_interval, spacing_seconds)
         await self._wait_for_last_batches()
         try:
             with metrics.COMMIT_SECONDS.time():
-                draft = await self.query.create_draft()
-                byte_count = await self._fill_draft(draft)
+                draft, byte_count = await self._build_draft()
                 await self._save_draft(draft)
             await self._publisher.check_targets(self.query)
         except DiskFullError as error:
@@ -303,8 +281,8 @@ class Committer:
             return
         self._committed_at = get_time()
         self.backlog_bytes -= byte_count
-        self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - draft.previous.coverage)
-        if is_first:
+        self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - previous_coverage)
+        if not previous_coverage:
             self.query.record_event("first view")
 
     async def _save_draft(self, draft: CommitDraft) -> None:

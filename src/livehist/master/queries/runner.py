@@ -18,6 +18,7 @@ from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.admission import MIN_RESULT_BYTES, QueryAdmission
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
+from livehist.master.queries.status import can_change
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
 from livehist.master.term_log import TermLog
@@ -108,7 +109,7 @@ class QueryRunner:
         async with query.lock:
             if query.status is Status.CANCELLED:
                 raise InvalidRequestError(f"query {query.id} was cancelled, so it cannot be resumed; submit it again")
-            if query.status.is_final and query.status is not Status.COMPLETE:
+            if can_change(query.status, Status.QUEUED):
                 check_profile(self._profile, query.definition.profile, f"query {query.id}")
                 if violation := self._table.find_quota_violation(query.user):
                     raise InvalidRequestError(violation)
@@ -121,7 +122,7 @@ class QueryRunner:
         """A query that has ended keeps its status, except that a stopped one can be cancelled."""
 
         def needs_commit() -> bool:
-            return not query.status.is_final or (query.status, status) == (Status.STOPPED, Status.CANCELLED)
+            return can_change(query.status, status)
 
         while needs_commit():
             # A committer holds the lock while it waits for disk space.

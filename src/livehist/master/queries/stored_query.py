@@ -26,7 +26,10 @@ from livehist.master.queries.records import (
     QueryState,
     check_record_version,
 )
-from livehist.master.queries.view_threads import run_in_view_thread
+from livehist.master.queries.status import can_change
+from livehist.master.queries.total import Total
+from livehist.merging.handles import PartialHandle
+from livehist.merging.store import ResultStore, is_lost
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
@@ -35,8 +38,7 @@ from livehist.model.message import Done, Message
 from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.timeline import MAX_TIMELINE_EVENTS
-from livehist.outputs.partial import Partial, merge_partials
-from livehist.outputs.tree import Outputs
+from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
@@ -55,12 +57,13 @@ class QueryStorage(NamedTuple):
     blobs: ReplicatedBlobStore
     retention_seconds: float | None
     get_commit_time: Callable[[], float] = time.time
+    results: ResultStore = ResultStore()
 
 
 class PendingView(NamedTuple):
     """A large total that is being saved. `header` becomes its `ViewHeader` after the commit, or `Done` on failure."""
 
-    total: Partial
+    total: Total
     status: Status
     header: asyncio.Future[Message]
 
@@ -75,7 +78,7 @@ class StoredQuery:
         self.id = state.info.id
         self.definition = definition
         self.state = state
-        self.total: Partial | None = None
+        self.total: Total | None = None
         self.heap_bytes = 0  # The part of `total` that cannot spill to disk.
         self.pending_view: PendingView | None = None
         self.lock = asyncio.Lock()
@@ -86,7 +89,7 @@ class StoredQuery:
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
         self.on_new_manifest: Callable[[], None] | None = None
-        self._store, self._blobs, self._retention_seconds, self._get_commit_time = storage
+        self._store, self._blobs, self._retention_seconds, self._get_commit_time, self.results = storage
         self._committed = asyncio.Event()
         self._is_valid = True
 
@@ -171,18 +174,22 @@ class StoredQuery:
             async with asyncio.timeout(timeout):
                 await self._committed.wait()
 
-    async def load_total(self) -> Partial:
-        if self.total is None:
-            total = Partial(BitMap(), Outputs())
+    @property
+    def has_total(self) -> bool:
+        return self.total is not None and not is_lost(self.total.handle)
+
+    async def load_total(self) -> Total:
+        if self.total is None or not self.has_total:
+            handle: PartialHandle = Partial()
             contents = await self._blobs.get_small_blobs(self.state.blobs)
             for name in self.state.blobs:
                 content = contents[name] if name in contents else await self._blobs.get(name)
-                partial = await run_in_view_thread(len(content), Partial.decode, content)
-                total = await run_in_view_thread(len(content), merge_partials, [total, partial])
-            if total.coverage != self.state.coverage:
+                partial = await self.results.decode(self.id, content, sum_blob_bytes(self.state.blobs))
+                handle = await self.results.merge(self.id, [handle, partial]) if handle.coverage else partial
+            if handle.coverage != self.state.coverage:
                 raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
-            self.heap_bytes = await run_in_view_thread(total.byte_count, total.count_heap_bytes)
-            self.total = total
+            self.total = await Total.from_handle(self.results, self.id, handle)
+            self.heap_bytes = self.total.heap_bytes
         return self.total
 
     def unload(self) -> None:
@@ -252,11 +259,8 @@ class StoredQuery:
             info = replace(self.state.info, shared_with=sorted(readers | {user} if may_read else readers - {user}))
             await self._write_state(replace(self.state, info=info), commit)
 
-    async def create_draft(self) -> CommitDraft:
-        return CommitDraft(await self.load_total(), len(self.state.blobs))
-
     async def commit_draft(self, draft: CommitDraft, all_chunks: BitMap) -> None:
-        total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.heap_bytes
+        total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.total.heap_bytes
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
@@ -280,7 +284,7 @@ class StoredQuery:
                 self._blobs.release(blob)
 
     @contextlib.contextmanager
-    def _announce_view(self, total: Partial, status: Status) -> Iterator[None]:
+    def _announce_view(self, total: Total, status: Status) -> Iterator[None]:
         """Let clients download a large `total` during the `with` block, which commits it."""
         view, header = PendingView(total, status, asyncio.get_running_loop().create_future()), None
         if total.byte_count > SMALL_BLOB_BYTES:
@@ -294,7 +298,7 @@ class StoredQuery:
             view.header.set_result(header or Done())
 
     async def _commit_state(
-        self, state: QueryState, total: Partial | None, commit: Commit | None = None, **info_changes: Any
+        self, state: QueryState, total: Total | None, commit: Commit | None = None, **info_changes: Any
     ) -> None:
         self.check_valid()
         info = replace(
@@ -304,6 +308,7 @@ class StoredQuery:
             usage=copy.copy(self.usage),
             **info_changes,
         )
+        assert can_change(self.status, info.status), f"query {self.id} is {self.status}, so it cannot be {info.status}"
         if info.status.is_final:
             self.timeline, self.job_times = self.list_events(), None
         if info.status is not self.status:

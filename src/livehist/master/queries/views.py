@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from contextlib import nullcontext
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -10,33 +9,24 @@ from cachetools import TTLCache
 from pyroaring import BitMap
 
 from livehist.master.queries.stored_query import PendingView, StoredQuery
-from livehist.master.queries.view_threads import run_in_view_thread
-from livehist.model.client_messages import GetView, OutputSelection, ViewHeader, check_known_sequence
+from livehist.master.queries.total import Total
+from livehist.master.queries.view_content import Selections, describe_outputs, encode_view
+from livehist.model.client_messages import GetView, ViewHeader, check_known_sequence
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
-from livehist.outputs.chunk_moments import select_moments
-from livehist.outputs.partial import Partial
-from livehist.tasks import MAX_INLINE_BYTES, get_time
+from livehist.tasks import get_time
 from livehist.transport.interface import OutgoingMessage, Reply
 
 MAX_WAIT_SECONDS = 30.0
 MIN_COMMIT_WAIT_SECONDS = 1.0  # A client that waits less would probably discard a view that was sent ahead.
 MAX_COMMIT_WAIT_SECONDS = 600.0
-MAX_LARGE_BUILDS = 4  # Leaves threads for merges.
 CACHE_BYTES = 256 * 1024**2
 CACHE_SECONDS = 10.0  # The clients that watch one query ask for a view at nearly the same time.
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
 MIN_PACED_BYTES = 100_000_000
 MAX_COMMIT_DELAY_SECONDS = 10.0
 
-Selections = tuple[OutputSelection, ...] | None
 _ViewKey = tuple[str, Selections]  # With the query ID.
-
-
-def _encode_view(total: Partial, selections: Selections) -> list[Buffer]:
-    outputs = total.outputs if selections is None else total.outputs.select(selections)
-    moments = total.moments if selections is None else select_moments(total.moments, total.outputs, selections)
-    return Partial(total.coverage, outputs.round(), total.splits, moments.round()).encode()
 
 
 class _CachedView(NamedTuple):
@@ -53,7 +43,6 @@ class ViewPublisher:
         self._latest: TTLCache[_ViewKey, _CachedView] = TTLCache(
             CACHE_BYTES, CACHE_SECONDS, get_time, _count_entry_bytes
         )
-        self._large_build_permits = asyncio.Semaphore(MAX_LARGE_BUILDS)
         self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
@@ -64,8 +53,8 @@ class ViewPublisher:
             return Reply()
         total, header = view
         if request.describe_outputs and isinstance(header, ViewHeader):
-            header.description = await run_in_view_thread(query.heap_bytes, total.outputs.describe)
-        content = await self._get_content(query.id, total, request.selections)
+            header.description = await query.results.read(query.id, describe_outputs, total.handle)
+        content = await self._get_content(query, total, request.selections)
 
         def delay_next_commit(_: object = None) -> None:
             if not query.status.is_final:
@@ -78,18 +67,17 @@ class ViewPublisher:
                 delay_next_commit()
         return Reply(header, content)
 
-    async def _get_content(self, query_id: str, total: Partial, selections: Selections) -> list[Buffer]:
+    async def _get_content(self, query: StoredQuery, total: Total, selections: Selections) -> list[Buffer]:
         """Each view is built once, however many clients wait for it."""
-        key = (query_id, selections)
+        key = (query.id, selections)
         async with self._build_locks.setdefault(key, asyncio.Lock()):
             if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
-                async with self._large_build_permits if total.byte_count > MAX_INLINE_BYTES else nullcontext():
-                    content = await run_in_view_thread(total.byte_count, _encode_view, total, selections)
+                _, content = await query.results.read_content(query.id, encode_view, total.handle, selections)
                 view = self._latest[key] = _CachedView(total.coverage, content)
         return view.content
 
 
-async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial, OutgoingMessage] | None:
+async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Total, OutgoingMessage] | None:
     """Return a total and its header, or None after `request.wait_seconds`."""
     deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
     commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
@@ -97,7 +85,7 @@ async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Partial,
     def has_view() -> bool:
         return query.state.info.sequence > request.after_sequence and (query.status.is_final or not request.final_only)
 
-    while not has_view() or query.total is None:
+    while not has_view() or query.total is None or not query.has_total:
         if has_view():
             async with query.lock:  # The query may be resumed meanwhile.
                 await query.load_total()

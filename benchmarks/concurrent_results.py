@@ -1,0 +1,98 @@
+"""Concurrent queries with results of 20 MB, each with a watcher, beside another user's small queries.
+
+The masters and sub-masters are real, the links are emulated, and the workers are those of `simulated_workers`.
+Every view is checked. The last line is the 95th percentile of the gaps between views with more coverage.
+"""
+
+import argparse
+import functools
+import multiprocessing
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+import livehist
+from benchmarks.process_usage import measure_usage
+from benchmarks.simulated_workers import LARGE_BIN_COUNT, FleetSettings, check_view, start_fleet
+
+SELECTIONS = {"selected": ["checksum", ("variations", 7)], "whole": None}
+WATCHER_PROCESS_COUNT = 3
+WEIGHTS = np.random.default_rng(0).random(LARGE_BIN_COUNT)  # What each run adds to each histogram.
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--queries", type=int, default=15)
+    parser.add_argument("--watch", choices=SELECTIONS, default="selected")
+    parser.add_argument("--masters", type=int, default=3)
+    parser.add_argument("--warm-up-seconds", type=float, default=15.0)
+    parser.add_argument("--seconds", type=float, default=25.0)
+    return parser.parse_args()
+
+
+def watch_query(client, outputs, stop_time, query_id):
+    """Return the times at which views with more coverage arrived."""
+    query, times, sequence, event_count = client.get_query(query_id), [], -1, 0
+    while (remaining_seconds := stop_time - time.time()) > 0:
+        if (view := query.get_view(sequence, remaining_seconds, outputs)) is None:
+            break
+        sequence = view.sequence
+        if view.event_count > event_count:
+            times.append(time.time())
+            event_count = view.event_count
+            check_view(view, [item.file for item in view.coverage])
+            values = view.outputs["variations"][7].values()
+            assert np.array_equal(values, round(values[0] / WEIGHTS[0]) * WEIGHTS)
+    return times
+
+
+def watch_queries(url, token, outputs, stop_time, query_ids):
+    with ThreadPoolExecutor(max(1, len(query_ids))) as threads:
+        watch = functools.partial(watch_query, livehist.connect(url, token), outputs, stop_time)
+        return list(threads.map(watch, query_ids))
+
+
+def time_small_queries(fleet, stop_time):
+    """Return the seconds from the end of each query's last chunk to its result."""
+    client, durations = fleet.cluster.connect("other"), []
+    while time.time() < stop_time:
+        query = client.submit(len, "small")
+        fleet.check_result(query.result())
+        seconds = time.time() - query.last_info.submitted_at
+        events = {text: event_seconds for event_seconds, text in query.get_timeline()}
+        durations.append(seconds - events.get("all chunks processed", events["last batch received"]))
+    return durations
+
+
+def main():
+    arguments = parse_arguments()
+    settings = FleetSettings(6, arguments.queries, 3, 4000, 2.0, {"small": 6}, large_result_datasets=("data",))
+    context = multiprocessing.get_context("spawn")
+    with start_fleet(settings, arguments.masters) as fleet, context.Pool(WATCHER_PROCESS_COUNT) as watchers:
+        for name in ("data", "small"):
+            fleet.client.register_dataset(name, name)
+        query_ids = [fleet.cluster.connect(f"user{index}").submit(len, "data").id for index in range(arguments.queries)]
+        start_time = time.time() + arguments.warm_up_seconds
+        stop_time = start_time + arguments.seconds
+        watching = watchers.map_async(
+            functools.partial(
+                watch_queries, fleet.cluster.url, fleet.cluster.token, SELECTIONS[arguments.watch], stop_time
+            ),
+            [query_ids[index::WATCHER_PROCESS_COUNT] for index in range(WATCHER_PROCESS_COUNT)],
+        )
+        time.sleep(arguments.warm_up_seconds)
+        with measure_usage(fleet.cluster):
+            durations = time_small_queries(fleet, stop_time)
+        times_by_query = [times for items in watching.get() for times in items]
+    gaps = []
+    for times in times_by_query:  # The open gap at the end counts too.
+        previous_time = max((item for item in times if item <= start_time), default=start_time)
+        gaps += np.diff([previous_time, *(item for item in times if start_time < item < stop_time), stop_time]).tolist()
+    print(f"small queries, last chunk to result: median {np.median(durations):.2f} s, at most {max(durations):.2f} s")
+    print(f"{len(gaps) - len(times_by_query)} views; gaps: median {np.median(gaps):.1f} s, at most {max(gaps):.1f} s")
+    print(f"p95 of the gaps: {np.percentile(gaps, 95):.1f} s")
+
+
+if __name__ == "__main__":
+    main()

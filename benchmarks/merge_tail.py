@@ -1,0 +1,65 @@
+"""The time from the last chunk of a query with a large result to its client, at six sites with three masters and TLS.
+
+The page cache is warm, the links are emulated, and every answer is checked. The last line is the median of that time.
+"""
+
+import argparse
+import statistics
+import time
+from pathlib import Path
+
+import livehist
+from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, SITES, prepare_dataset
+from benchmarks.process_usage import measure_usage
+from benchmarks.reference import check_outputs
+from benchmarks.uneven.analyses import process_variations, process_variations_2gb, process_variations_200mb
+from benchmarks.workloads import process_typical
+
+ANALYSES = {
+    "typical": process_typical,
+    "22MB": process_variations,
+    "200MB": process_variations_200mb,
+    "2GB": process_variations_2gb,
+}
+STAGES = ("all chunks processed", "last batch received", "status complete")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--data-directory", type=Path, default=DEFAULT_DATA_DIRECTORY, help="reused between runs")
+    parser.add_argument("--result", choices=ANALYSES, default="22MB")
+    parser.add_argument("--files", type=int, default=72)
+    parser.add_argument("--sites", type=int, default=len(SITES))
+    parser.add_argument("--workers-per-site", type=int, default=3)
+    parser.add_argument("--masters", type=int, default=3)
+    parser.add_argument("--watch", action="store_true", help="fetch every live view, and not only the result")
+    parser.add_argument("--repeats", type=int, default=3, help="timed runs, after a first one")
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    analysis, sites = ANALYSES[arguments.result], SITES[: arguments.sites]
+    dataset = prepare_dataset(
+        arguments.data_directory, "tail", sites, file_count=arguments.files, event_count=40_000, seed=1
+    )
+    expected_outputs = livehist.run_local(analysis, dataset.list_paths()).outputs
+    tail_seconds = []
+    options = {"master_count": arguments.masters, "tls": True}
+    with livehist.LocalCluster(dataset.roots, arguments.workers_per_site, **options) as cluster:
+        client = cluster.connect()
+        client.register_dataset(dataset.name, dataset.pattern, tree="Events")
+        for _ in range(1 + arguments.repeats):
+            with measure_usage(cluster):
+                query = client.submit(analysis, dataset.name)
+                *_, view = query.iter_views() if arguments.watch else [query.result()]
+                seconds = time.time() - view.info.submitted_at
+            check_outputs(view.outputs, expected_outputs)
+            events = {text: event_seconds for event_seconds, text in query.get_timeline() if text in STAGES}
+            tail_seconds.append(seconds - min(events.values()))
+            print("; ".join(f"{text} {value:.2f}" for text, value in {**events, "received": seconds}.items()))
+    print(f"last chunk to client: {statistics.median(tail_seconds[1:]):.2f} s")
+
+
+if __name__ == "__main__":
+    main()
