@@ -51,6 +51,7 @@ from livehist.model.message import Done, Message
 from livehist.model.metadata import decode_metadata
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.model.time_breakdown import GetWorkerUsage, MachineUsage, WorkerUsageReply
 from livehist.model.view import EventRange, iter_event_ranges
 from livehist.outputs.kernels.object_code import KernelGroup, compile_in_background
 from livehist.transport.interface import Response
@@ -377,6 +378,10 @@ class Client:
     def get_cluster_usage(self) -> list[messages.UserUsage]:
         """Return your slot time, unfinished queries and stored bytes; for the administrator, those of every user."""
         return self._connection.call(messages.GetClusterUsage()).get_message(messages.ClusterUsage).users
+
+    def get_worker_usage(self) -> dict[str, MachineUsage]:
+        """Return what each worker's machine did in the last five seconds, by the worker's name."""
+        return self._connection.call(GetWorkerUsage()).get_message(WorkerUsageReply).usage_by_worker
 
     def drain_node(self, name: str) -> None:
         """Administrator only: return once the worker, sub-master or master `name` can be stopped."""

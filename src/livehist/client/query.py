@@ -41,6 +41,7 @@ from livehist.model.derived_messages import ListQueryFiles
 from livehist.model.files import FileRecord
 from livehist.model.html import format_properties
 from livehist.model.queries import LogRecord, QueryInfo, Status
+from livehist.model.time_breakdown import GetTimeBreakdown, TimeBreakdown, TimeBreakdownReply
 from livehist.model.view import MissingRange, View, list_missing_ranges
 from livehist.transport.interface import Response
 
@@ -177,6 +178,10 @@ class Query:
     def get_timeline(self) -> list[tuple[float, str]]:
         """Return (seconds since submission, event) for each stage of the query."""
         return self._connection.call(GetLogs(self.id)).get_message(Logs).timeline
+
+    def get_time_breakdown(self) -> TimeBreakdown:
+        """Return the workers' phases, what their time went to, and the last ones with the cause. Print it."""
+        return self._connection.call(GetTimeBreakdown(self.id)).get_message(TimeBreakdownReply).breakdown
 
     def list_files(self) -> dict[str, list[FileRecord]]:
         """Return the files of each data set, as of the submission."""

@@ -32,6 +32,8 @@ from livehist.system.cpu_slowdown import CpuSlowdown
 from livehist.system.disk_reserve import check_ballast, maintain_ballast
 from livehist.system.disk_watchdog import DiskWatchdog
 from livehist.system.hash_secret import can_set_hash_secret
+from livehist.timeline.counters import read_counters
+from livehist.timeline.recorder import Recorder
 from livehist.transport.interface import Handler, Network
 from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.replication import Replicator
@@ -184,6 +186,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         forbids_ptrace=forbids_ptrace,
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
+        recorder=Recorder(slot_count, read_counters),
     )
     (pool,) = pools
     resources.push_async_callback(pool.close)

@@ -30,8 +30,10 @@ from livehist.model.derived_messages import DownloadBlock, ListQueryFiles, Share
 from livehist.model.message import Message
 from livehist.model.nesting import check_nesting
 from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.model.time_breakdown import GetTimeBreakdown, GetWorkerUsage, TimeBreakdownReply, WorkerUsageReply
 from livehist.storage.metadata.request_log import Commit, RequestLog
 from livehist.tasks import run_all
+from livehist.timeline.machines import MachineTable
 from livehist.transport.interface import Reply, Request
 
 MAX_CONCURRENT_SUBMISSIONS_PER_USER = 8  # Other users' blob writes and commits wait behind them.
@@ -53,6 +55,7 @@ class ClientService:
         runner: QueryRunner,
         machine: MasterMachine,
         downloads: DownloadService,
+        machine_table: MachineTable,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -65,6 +68,7 @@ class ClientService:
         self._runner = runner
         self._machine = machine
         self._downloads = downloads
+        self._machine_table = machine_table
         self._submission_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
         )
@@ -102,6 +106,10 @@ class ClientService:
             case messages.GetLogs(query_id):
                 query = await self._table.get_query(query_id, user)
                 return Reply(messages.Logs(list(query.logs), query.list_events()))
+            case GetTimeBreakdown(query_id):
+                return Reply(TimeBreakdownReply((await self._table.get_query(query_id, user)).build_breakdown()))
+            case GetWorkerUsage():
+                return Reply(WorkerUsageReply(self._machine_table.measure_recent_usage(time.time())))
             case messages.GetUnreadableChunks(query_id):
                 await self._table.get_query(query_id, user)
                 committer = self._runner.committers.get(query_id)

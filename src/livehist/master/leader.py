@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 
 from pyroaring import BitMap
 
@@ -49,6 +50,7 @@ from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.storage.metadata.request_log import RequestLog
 from livehist.tasks import TaskSet, get_time, map_bounded
+from livehist.timeline.machines import MachineTable
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -102,6 +104,7 @@ class Leader:
             self._send_artifacts,
         )
         self._workers = WorkerTable(store, network, self._machine.children, self._derived)
+        self._machine_table = MachineTable()
         self._clients = ClientService(
             settings,
             store.term,
@@ -114,6 +117,7 @@ class Leader:
             self._runner,
             self._machine,
             DownloadService(self.catalog, self._table, self._derived, self._stores),
+            self._machine_table,
         )
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
@@ -164,6 +168,7 @@ class Leader:
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
+        self._record_telemetry(report)
         for events in self._machine.receive_report(report, get_time()):
             self._get_committer(events.job_id).query.logs.extend(events.logs)
             self._suspect_unreadable_files(events)
@@ -200,6 +205,14 @@ class Leader:
         worker_count = sum(len(site.capacity.slots_by_worker) for site in self._machine.children.values())
         self._foreign_sites.check_minority(0 if is_empty else worker_count)
 
+    def _record_telemetry(self, report: Report) -> None:
+        now = time.time()
+        for telemetry in report.telemetry:
+            history = self._machine_table.add_telemetry(telemetry, report.name, now)
+            for job_id, record in telemetry.records.items():
+                if job := self._machine.jobs.get(job_id):
+                    job.times.workers.set_record(telemetry.worker, record, history)
+
     def _get_committer(self, job_id: str) -> Committer:
         return self._runner.committers[self._machine.jobs[job_id].spec.query_id]
 
@@ -228,6 +241,7 @@ class Leader:
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
         metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:
+            self._machine.jobs[job_id].times.workers.record_batch(batch.coverage)
             with self._machine.isolate_errors(job_id):
                 self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
                 self._get_committer(job_id).add_batch(site, batch)

@@ -17,6 +17,7 @@ from livehist.model import (
     derived_messages,
     message,
     node_messages,
+    time_breakdown,
 )
 from livehist.model.message import Message
 
@@ -33,6 +34,7 @@ _MESSAGE_TYPES = [
         derived_messages,
         message,
         node_messages,
+        time_breakdown,
     )
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Message) and value is not Message

@@ -11,6 +11,7 @@ from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
 from livehist.model.members import Member
 from livehist.model.message import Message
+from livehist.model.telemetry import Telemetry
 
 CLUSTER_ID_FILE_NAME = "cluster-id.json"  # In the state directory of a sub-master or a worker.
 
@@ -43,6 +44,7 @@ class Report(Message):
     removed_members: list[str] = []
     partials: dict[str, bytes] = {}
     executor_job_ids: list[str] = []
+    telemetry: list[Telemetry] = []  # A sub-master passes on that of its workers.
     cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.
     cluster_id: str = ""
     term_token: str = ""

@@ -41,6 +41,7 @@ from livehist.submaster.shard_gather import perform_round
 from livehist.submaster.site_identity import SiteIdentity
 from livehist.system.checksum import compute_checksum
 from livehist.tasks import TaskSet, get_time
+from livehist.timeline.relay import TelemetryRelay
 from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
 
 TICK_SECONDS = 0.05
@@ -69,6 +70,7 @@ class SubmasterServer:
         self._profile = profile
         self._is_disk_hung = is_disk_hung
         self._identity = SiteIdentity(identity_file or IdentityFile())
+        self._telemetry = TelemetryRelay()
         self._network = network
         self._batch_log = batch_log
         self._results = results or ResultStore()
@@ -91,6 +93,7 @@ class SubmasterServer:
             return
         match message:
             case Report() if self._identity.accept_report(message):
+                self._telemetry.add_report(message)
                 self._machine.receive_report(message, get_time())
             case Directive() if accept_profile(message, self._profile, self._tasks):
                 self._machine.receive_directive(message, get_time())
@@ -171,6 +174,7 @@ class SubmasterServer:
                 case Send(address, message) if not self._is_disk_hung():
                     if isinstance(message, Report):
                         self._identity.complete_report(message)
+                        self._telemetry.annotate_report(message)
                     elif isinstance(message, Directive) and not message.needs_capacity:
                         self._identity.complete_directive(message)
                     self._network.send(address, message)

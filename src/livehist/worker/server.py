@@ -36,6 +36,7 @@ from livehist.scheduling.slots import (
     TruncateRun,
 )
 from livehist.tasks import TaskSet, get_time, run_all
+from livehist.timeline.recorder import Recorder
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, RunResult
 from livehist.worker.machine import WorkerMachine
@@ -66,6 +67,7 @@ class WorkerServer:
         forbids_ptrace: bool = False,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
+        recorder: Recorder | None = None,
     ) -> None:
         member = Member(
             name=name,
@@ -82,6 +84,7 @@ class WorkerServer:
         self._profile = profile
         self._identity_file = identity_file or IdentityFile()
         self._measure_cpu_slowdown = measure_cpu_slowdown
+        self._recorder = recorder or Recorder(slot_count)
         self._is_disk_hung = is_disk_hung
         self._network = network
         self._file_service = file_service
@@ -159,11 +162,13 @@ class WorkerServer:
                         message.cluster_id, message.term_token = identity.cluster_id, identity.term_token
                         message.cpu_slowdown = self._measure_cpu_slowdown()
                         message.executor_job_ids = self._executors.list_job_ids()
+                        self._recorder.annotate_report(message)
                         self._unanswered_report = self._unanswered_report or message
                     elif isinstance(message, Probe):
                         message.cluster_id = self._identity_file.identity.cluster_id
                     self._network.send(address, message)
                 case StartRun(run):
+                    self._recorder.start_run(run.id, run.queue.spec.id, run.chunks)
                     task = self._run_tasks[run] = self._tasks.spawn(self._execute_run(run))
                     task.add_done_callback(functools.partial(self._finish_run, run))
                 case CancelRun(run):
@@ -198,6 +203,7 @@ class WorkerServer:
     def _finish_run(self, run: Run, task: asyncio.Task[RunResult]) -> None:
         del self._run_tasks[run]
         result = RunResult() if task.cancelled() else task.result()
+        self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None)
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
         with isolate_job_errors(events.job_id, self._machine.fail_job):
             self._machine.finish_run(run, result.partial, events, get_time())

@@ -10,8 +10,9 @@ from livehist.catalog.names import ADMIN_USER
 from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
+from livehist.model.time_breakdown import TimeBreakdown
 
-RECORD_FORMAT_VERSION = 3
+RECORD_FORMAT_VERSION = 4
 VOLUME_FORMAT_VERSION = 4
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
@@ -21,7 +22,7 @@ QUERY_ID_LENGTH = 16
 
 
 def check_record_version(subject: str, version: int) -> None:
-    if version not in (1, 2):  # Later versions only add fields that have defaults.
+    if version not in (1, 2, 3):  # Later versions only add fields that have defaults.
         check_format_version(subject, version, RECORD_FORMAT_VERSION)
 
 
@@ -58,6 +59,7 @@ class QueryState(Struct, frozen=True):
     missing_chunks_by_reason: dict[str, BitMap] = {}
     logs: list[LogRecord] = []
     timeline: list[tuple[float, str]] = []
+    breakdown: TimeBreakdown | None = None  # Of the last attempt that has ended and had workers.
 
 
 class EncodedQuery(Struct, frozen=True, array_like=True):

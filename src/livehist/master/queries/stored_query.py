@@ -37,6 +37,7 @@ from livehist.model.files import DatasetInfo
 from livehist.model.message import Done, Message
 from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
+from livehist.model.time_breakdown import TimeBreakdown
 from livehist.model.timeline import MAX_TIMELINE_EVENTS
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
@@ -160,6 +161,10 @@ class StoredQuery:
     def list_events(self) -> list[tuple[float, str]]:
         """Return the timeline, followed by the times of the running job."""
         return [*self.timeline, *map(self._build_event, self.job_times.format_lines() if self.job_times else ())]
+
+    def build_breakdown(self, is_final: bool = False) -> TimeBreakdown:
+        current = self.job_times and self.job_times.build_breakdown(self.state.info.submitted_at, is_final)
+        return current if current and current.worker_count else self.state.breakdown or TimeBreakdown()
 
     def _build_event(self, text: str) -> tuple[float, str]:
         return round(time.time() - self.state.info.submitted_at, 4), text
@@ -310,6 +315,7 @@ class StoredQuery:
         )
         assert can_change(self.status, info.status), f"query {self.id} is {self.status}, so it cannot be {info.status}"
         if info.status.is_final:
+            state = replace(state, breakdown=self.build_breakdown(is_final=True))
             self.timeline, self.job_times = self.list_events(), None
         if info.status is not self.status:
             self.record_event(f"status {info.status}")

@@ -1,0 +1,1 @@
+"""Measures where the time of each query and each worker goes."""
