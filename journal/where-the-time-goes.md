@@ -1,0 +1,71 @@
+# Where the time goes
+
+Each section is one commit's main job at full size, with its limit, its tail and the cause of that tail.
+
+## 94c0d2c
+
+The cluster had six sites, 40 ms and 1 Gbit/s apart, three masters and TLS. Each worker was a virtual machine with one core and 4 GiB.
+The target has 600 workers, but only 500 machines could be had, so the largest runs used 480 workers, 32 TB and 640 million events.
+Twelve workers with 33 files each carry the same load per worker. The hosts were shared with other tenants, which took 3% of the
+median worker's time, 31% of the worst one's and 52% of one sub-master's.
+
+A full-size file has 2 GB and 40,000 events. The query reads all 40 of its collections, or 10, and returns 20 MB. Every view that was
+checked was right. A row is one run unless it has a range, and times are in seconds. This release had no timeline of its workers, so
+the shares come from `/proc/stat`, sampled four times a second on each machine, and the phase from the workers' execution logs.
+Sending is part of the kernel's share, and background work is part of the user share. The causes are inferred from those counters; no chunk was traced.
+
+| Query | Workers | Time | Limit | Start of the last chunk: half, 90%, last worker | Up to the 90%: user, kernel, idle, stolen | Cause of the tail |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes | 12 | About 775, from 65% at 503. First view at 21. | 122 | Not reached | 51, 43, 0, 5% | No tail: all were busy. Each chunk exhausted the memory and restarted in parts, so the disks delivered 1.9 times its bytes. |
+| All bytes, `chunk_size=2500` | 12 | About 565, from 14% at 78 | 122 | Not reached | | |
+| A quarter | 12 | 72. First view at 6.8. Dask with tuned uproot took 136. | 31 | 65, 68, 69 | 72, 25, 1, 2% | No tail |
+| A quarter, from disks of 150 MiB/s | 12 | 107 | 79 | 99, 101, 105 | 53, 21, 1, 5%, and 20% on disk | Computing hides only a part of the reads. |
+| The same, with a disk of 5 MiB/s, a power loss and a 20 s partition | 12 | 127 | | | | |
+| A quarter | 480 | Unfinished at 200: half at 60, 90% at 119, 99% at 165 | 120, at the rate of the first half | 125, 154, 193 | 49, 30, 14, 6% | Slower machines and background work; see below |
+| The same, with 24 workers killed and a power loss of the leader | 480 | Unfinished at 170: 99% at 153. Views at most 6.6 apart. | | 120, 142, 162 | 49, 30, 15, 5% | The same. The faults added little. |
+| Registration of its 64 TB of replicas | 480 | About 490; on 12 workers, 140 | | | | The slowest disk |
+| Three cached columns of small files | 480 | 1.9 to 2.4; 7.9 as a default client's first query | 0.4 | 0.6, 0.9, 1.5 | 29, 9, 58, 4% | Round trips at both ends |
+| 22 MB of histograms from small files | 480 | 11.2 to 15.5 | 2.7 | 3.6, 4.4, 6.0 | 47, 15, 31, 6% | Reads from other nodes, then the merge |
+| Combinatorics of uneven cost | 480 | 24, with 99% of the events at 14 | 3.9 | 10.9, 12.6, 16.9 | 47, 14, 30, 7% | More work: a costly chunk has only one slot. |
+
+### How the limits were counted
+
+A bare loop that reads the baskets, decompresses them, swaps their bytes and sums them ran on the same twelve workers, at 330 to 740 MB/s
+per core and 530 on average. The full-size limit is the query's bytes at that rate. The loop did not run on the 480. With slow disks, the
+limit is the time for the 12.4 GB that each one delivered. For small files it is the query's CPU time per slot, plus 0.1 s of round
+trips, or plus 1.3 s where a large result needs a pipelined merge.
+
+### The tail on 480 workers
+
+- **A slow machine kept its files.** The ten workers that sent the most had lost 15 to 27% of their time to other tenants. They ran only 4 to 16
+  chunks each, while their neighbors pulled 9 to 12 GB from them at about 55 MB/s. Every one of those files had a replica at another
+  site. A quarter of all slot time, 15,500 s, went to waiting for bytes.
+- **A worker without chunks still worked.** It read 170 to 190 MB/s with 85% of its core, for at least 30 s after the query had been
+  stopped, and wrote almost nothing. The code suggests that it was transcoding for the column cache, although no query read those bytes again.
+- **A large result took 5 s after its last chunk.** In the fastest 22 MB run, that chunk ended at 6.2, the leader had the last batch at 9.5 and had
+  committed it at 10.7, and the client had the view at 11.2. Each worker wrote 107 MB on the way.
+
+### Open traffic on 480 workers
+
+45 analysts, each in a process of their own, submitted 69 queries in 60 s, with more heavy ones than the standard mix has. Owners cancelled
+a few. The run ended 30 s after the last arrival, and an unfinished query counts with its time until then. Pairs are the median and
+p95, since 69 queries have no p99.
+
+| Clients | Complete; unfinished | Trials on 1 to 5 files per data set | Scans of three columns | User, kernel, idle, stolen |
+| --- | --- | --- | --- | --- |
+| Default | 12; 49 | 55, 88 | 67, 91 | 68, 26, 0, 5% |
+| With `PYTHONHASHSEED=0` | 55; 9 | 5.7, 14.8 | 14, 24 | 45, 29, 11, 11% |
+
+With default clients, 81% of the slot time went to start-up and 4% to the analyses: every client process made every worker start an
+interpreter. The earlier benchmarks had hidden this, because all their analysts shared a few processes. With the fixed seed, the
+leader used 1.1 cores, a `submit` call took up to 4 s, and five sampled trials waited 1.3 to 14 s from their last chunk to their commit.
+Each worker wrote 14 MB/s, and its daemon took 15% of the core.
+
+### What follows
+
+| Finding | Remedy |
+| --- | --- |
+| Twelve workers are busy, at 2.3 and 6.4 times the limit. | Less work per byte: chunks that fit in memory, and fewer copies and page faults |
+| 480 workers have a tail of 40 s or more. | Move a slow worker's chunks to the other replica, and do no background work for data that is read once. |
+| Short queries mostly wait. | Fewer round trips, and a merge whose steps overlap |
+| Default clients collapse the cluster. | Clients adopt the workers' hash seed. |
