@@ -1,18 +1,19 @@
 """The main job: the light, typical and heavy analyses through six sites on this machine, with every answer checked.
 
-The last line is the sum of the three median times from submission to the final result. The page cache is warm, and
-the links between sites are emulated.
+Each analysis has its own analyst: a new process with an ordinary token and the default hash seed. The last line is the
+sum of the three median times from submission to the final result. The page cache is warm, and the links between sites
+are emulated.
 """
 
 import argparse
 import statistics
-import tempfile
 from pathlib import Path
 
 import livehist
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, SITES, prepare_dataset
+from benchmarks.processes import start_analyst, start_cluster
 from benchmarks.reference import check_outputs, compute_reference
-from benchmarks.timing import format_times, run_query, time_call
+from benchmarks.timing import format_times, time_call, time_query
 from benchmarks.workloads import HeavyAnalysis, process_light, process_typical
 
 
@@ -28,10 +29,10 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def time_query(client, analysis, dataset, expected_outputs):
-    seconds, (view, outputs) = time_call(run_query, client, analysis, dataset.name)
-    if view.coverage != dataset.ranges:
-        raise AssertionError(f"the coverage differs from the data set in {set(view.coverage) ^ set(dataset.ranges)}")
+def time_checked_query(analyst, analysis, dataset, expected_outputs):
+    seconds, coverage, outputs = analyst.call_function(time_query, analysis, dataset.name)
+    if coverage != dataset.ranges:
+        raise AssertionError(f"the coverage differs from the data set in {set(coverage) ^ set(dataset.ranges)}")
     check_outputs(outputs, expected_outputs)
     return seconds
 
@@ -57,27 +58,22 @@ def main():
     )
     analyses = {"light": process_light, "typical": process_typical, "heavy": HeavyAnalysis(arguments.heavy_scales)}
     expected = {name: compute_reference(analyses[name], dataset.roots.values(), dataset.ranges) for name in analyses}
-    total_seconds = 0.0
+    total_seconds = first_seconds = 0.0
     with (
-        tempfile.TemporaryDirectory() as state_directory,
-        livehist.LocalCluster(
-            sites=dataset.roots,
-            workers_per_site=arguments.workers_per_site,
-            slots_per_worker=1,
-            state_directory=state_directory,
-            wan_rtt_ms=40,
-            wan_mbit_s=1000,
-        ) as cluster,
+        start_cluster(sites=dataset.roots, workers_per_site=arguments.workers_per_site) as (settings, _),
+        livehist.connect(**settings) as admin,
     ):
-        client = cluster.connect()
-        seconds, _ = time_call(client.register_dataset, dataset.name, dataset.pattern, tree="Events")
+        seconds, _ = time_call(admin.register_dataset, dataset.name, dataset.pattern, tree="Events")
         print(f"registration: {seconds:.3f} s", flush=True)
         for name, analysis in analyses.items():
-            first, *times = (
-                time_query(client, analysis, dataset, expected[name]) for _ in range(1 + arguments.repeats)
-            )
+            with start_analyst(admin, settings, f"{name}_analyst") as analyst:
+                first, *times = (
+                    time_checked_query(analyst, analysis, dataset, expected[name]) for _ in range(1 + arguments.repeats)
+                )
             print(f"{name}: {format_times(times)}; first run {first:.3f} s; answers correct", flush=True)
             total_seconds += statistics.median(times)
+            first_seconds += first
+    print(f"first runs: {first_seconds:.3f} s")
     print(f"main job: {total_seconds:.3f} s")
 
 

@@ -19,6 +19,12 @@ def run_query(client, analysis, dataset_name, **options):
     return view, view.outputs
 
 
+def time_query(client, analysis, dataset_name):
+    """Return the seconds until the decoded result, its coverage and its outputs."""
+    seconds, (view, outputs) = time_call(run_query, client, analysis, dataset_name)
+    return seconds, view.coverage, outputs
+
+
 def format_times(times):
     return f"{statistics.median(times):.3f} s ({min(times):.3f} to {max(times):.3f})"
 

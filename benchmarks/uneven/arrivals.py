@@ -50,9 +50,9 @@ def _compute_zipf_weights(items):
     return {item: 1 / rank for rank, item in enumerate(items, start=1)}
 
 
-def plan_arrivals(seed, dataset_names, rate, seconds):
+def plan_arrivals(seed, dataset_names, rate, seconds, analyst_count=ANALYST_COUNT):
     rng = np.random.default_rng([seed, 1])
-    user_weights = _compute_zipf_weights(f"analyst{index}" for index in range(ANALYST_COUNT))
+    user_weights = _compute_zipf_weights(f"analyst{index}" for index in range(analyst_count))
     arrivals = []
     for kind, fraction in (("trial", TRIAL_FRACTION), ("whole", 1 - TRIAL_FRACTION)):
         count = round(rate * seconds * fraction)

@@ -8,45 +8,43 @@ import re
 from pathlib import Path
 
 import livehist
-from benchmarks.uneven.checksums import Checksums
+from benchmarks.processes import create_user_settings
 from benchmarks.uneven.edits import PROGRESS_KEY, build_edited_analysis
 from benchmarks.uneven.layout import Layout, add_layout_arguments, format_file_name
-from benchmarks.uneven.queries import describe_usage, register_files, start_local_cluster, watch_query
-from benchmarks.uneven.trials import Trials
+from benchmarks.uneven.queries import describe_usage, register_files, resolve_path, start_local_cluster, watch_query
+from benchmarks.uneven.trials import report_latency, start_trial_process
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("analysis")
-    parser.add_argument("directory", type=Path, help="has the workers' storage roots")
+    parser.add_argument("directory", type=resolve_path, help="has the workers' storage roots")
     add_layout_arguments(parser)
-    parser.add_argument("--checksums", type=Path, required=True, help="written by benchmarks.uneven.reference")
+    parser.add_argument("--checksums", type=resolve_path, required=True, help="written by benchmarks.uneven.reference")
     parser.add_argument("--query-files", type=int, required=True)
     parser.add_argument("--progress-only", action="store_true", help="do not transfer the histograms of live views")
     return parser.parse_args()
 
 
-def read_megabytes(node, field):
-    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) * 1024 / 1e6
+def read_megabytes(pid, field):
+    return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) * 1024 / 1e6
 
 
 def main():
     arguments = parse_arguments()
     layout = Layout.from_arguments(arguments)
-    checksums = Checksums(arguments.checksums, layout)
-    with start_local_cluster(arguments.directory, layout) as cluster:
-        client, other_client = cluster.connect(), cluster.connect("other")
-        register_files(client, "large", range(arguments.query_files))
-        trials = Trials(other_client, checksums, layout)
-        trials.report_idle_latency()
-        idle_sizes = [read_megabytes(node, "VmRSS") for node in cluster.nodes]
-        with trials.report_latency("beside the large query"):
+    with (
+        start_local_cluster(arguments.directory, layout) as (settings, nodes),
+        livehist.connect(**settings) as admin,
+        livehist.connect(**create_user_settings(admin, settings, "analyst")) as client,
+        start_trial_process(admin, settings, arguments.checksums, layout) as trials,
+    ):
+        register_files(admin, "large", range(arguments.query_files))
+        idle_sizes = {pid: read_megabytes(pid, "VmRSS") for _, pid in nodes}
+        with report_latency(trials, "beside the large query"):
             outputs = [PROGRESS_KEY] if arguments.progress_only else None
             run, view = watch_query(client, arguments.analysis, "large", 600, outputs)
-        growths = [
-            (node.role, read_megabytes(node, "VmHWM") - size)
-            for node, size in zip(cluster.nodes, idle_sizes, strict=True)
-        ]
+        growths = [(role, read_megabytes(pid, "VmHWM") - idle_sizes[pid]) for role, pid in nodes]
     print(f"{run.status} in {run.seconds:.1f} s, longest gap {run.max_gap:.1f} s")
     print(describe_usage([run.usage], layout.worker_count))
     print("timeline:", "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline))

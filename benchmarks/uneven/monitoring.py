@@ -1,13 +1,17 @@
-"""Prometheus metrics of the cluster's nodes over the duration of a benchmark."""
+"""The load of the cluster's nodes over the duration of a benchmark."""
 
 import contextlib
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+from msgspec.structs import asdict
 from prometheus_client.parser import text_string_to_metric_families
 
 SCRAPE_INTERVAL_SECONDS = 1.0
+USAGE_INTERVAL_SECONDS = 5.0  # What `get_worker_usage` covers.
 
 
 def scrape_metrics(address):
@@ -56,3 +60,28 @@ def report_node_load(addresses):
                 f"intake {increase['livehist_received_bytes_total'] / 1e6:.0f} MB, "
                 f"{rows[-1]['livehist_rejected_partials_total']:.0f} partials rejected since start"
             )
+
+
+@contextlib.contextmanager
+def report_worker_usage(client, seconds):
+    """Print how the workers' machines spent the first `seconds` of the block."""
+
+    def collect_usages():
+        usages = []
+        for _ in range(max(1, int(seconds / USAGE_INTERVAL_SECONDS))):
+            time.sleep(USAGE_INTERVAL_SECONDS)
+            usages += map(asdict, client.get_worker_usage().values())
+        return usages
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(collect_usages)
+        yield
+        usages = future.result()
+    weights, parts = np.array([usage.pop("seconds") for usage in usages]), []
+    for name in usages[0]:
+        values = np.array([usage[name] for usage in usages])
+        if name.endswith("_bytes"):
+            parts.append(f"{name.removesuffix('_bytes')} {values.sum() / weights.sum() / 1e6:.1f} MB/s")
+        elif name != "event_count":
+            parts.append(f"{name} {np.average(values, weights=weights):.0%}")
+    print(f"mean worker: {', '.join(parts)}")

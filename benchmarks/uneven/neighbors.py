@@ -4,7 +4,6 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import livehist
 from benchmarks.uneven.checksums import Checksums
 from benchmarks.uneven.edits import build_edited_analysis
 
@@ -19,7 +18,7 @@ THREAD_COUNT = 32
 POLL_SECONDS = 0.1
 
 
-def run_neighbor(kind, settings, dataset, stop_at, checksums_path, layout):
+def run_neighbor(client, kind, dataset, stop_at, checksums_path, layout):
     """Run until Unix time `stop_at`, check every result, and return a summary."""
     analysis, query_count = NEIGHBORS[kind]
     checksums, status_counts, queries = Checksums(checksums_path, layout), Counter(), []
@@ -33,7 +32,7 @@ def run_neighbor(kind, settings, dataset, stop_at, checksums_path, layout):
         if view.event_count:
             checksums.check_view(analysis, view)
 
-    with livehist.connect(**settings) as client, ThreadPoolExecutor(THREAD_COUNT) as pool:
+    with ThreadPoolExecutor(THREAD_COUNT) as pool:
         try:
             while time.time() < stop_at:
                 queries += filter(None, pool.map(submit_query, range(query_count - len(queries))))

@@ -2,14 +2,16 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
 
-import livehist
-from benchmarks.uneven.edits import END_TIMES_KEY, build_edited_analysis
-from benchmarks.uneven.layout import SITE_COUNT, add_layout_arguments, format_file_name, get_worker_root
+from benchmarks.processes import start_cluster
+from benchmarks.uneven.checksums import Checksums
+from benchmarks.uneven.edits import END_TIMES_KEY, PROGRESS_KEY, build_edited_analysis
+from benchmarks.uneven.layout import SITE_COUNT, Layout, add_layout_arguments, format_file_name, get_worker_root
 from livehist.errors import LivehistError, NotFoundError
 
 
@@ -21,6 +23,7 @@ class QueryRun:
     """
 
     submitted_at: float
+    query_id: str = ""
     status: str = "refused"
     seconds: float = 0.0
     progress: list[tuple[float, float]] = field(default_factory=list)
@@ -34,17 +37,24 @@ class QueryRun:
         return np.diff([0.0, *(seconds for seconds, _ in self.progress), self.seconds]).max()
 
 
+def resolve_path(text):
+    return Path(text).resolve()
+
+
 def add_cluster_arguments(parser):
     add_layout_arguments(parser)
-    parser.add_argument("--checksums", type=Path, required=True, help="written by benchmarks.uneven.reference")
-    parser.add_argument("--local", type=Path, metavar="DIRECTORY", help="start a cluster on the roots in DIRECTORY")
+    parser.add_argument("--checksums", type=resolve_path, required=True, help="written by benchmarks.uneven.reference")
+    parser.add_argument(
+        "--local", type=resolve_path, metavar="DIRECTORY", help="start a cluster on the roots in DIRECTORY"
+    )
     parser.add_argument("--metrics", nargs="*", default=[], metavar="HOST:PORT", help="nodes whose load to report")
 
 
 def start_local_cluster(directory, layout):
+    """Return the context manager of `start_cluster`."""
     indexes = np.arange(layout.worker_count).reshape(SITE_COUNT, -1)
     roots = {f"site{site}": [get_worker_root(directory, index) for index in row] for site, row in enumerate(indexes)}
-    return livehist.LocalCluster(dict.fromkeys(roots), layout.workers_per_site, worker_roots=roots)
+    return start_cluster(sites=dict.fromkeys(roots), workers_per_site=layout.workers_per_site, worker_roots=roots)
 
 
 @contextlib.contextmanager
@@ -53,8 +63,13 @@ def open_cluster(directory, layout):
     if directory is None:
         yield {}
         return
-    with start_local_cluster(directory, layout) as cluster:
-        yield {"url": cluster.url, "token": cluster.token}
+    with start_local_cluster(directory, layout) as (settings, _):
+        yield settings
+
+
+def import_libraries(_client):
+    """An analyst's process has imported its libraries before it submits."""
+    build_edited_analysis("scan")
 
 
 def register_files(client, name, file_indexes):
@@ -76,6 +91,7 @@ def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None,
     except LivehistError as error:
         print(f"{name} was refused: {error}")
         return run, None
+    run.query_id = query.id
     while view is None or not view.status.is_final:
         if (remaining_seconds := run.submitted_at + cancel_after - time.time()) <= 0:
             query.cancel()
@@ -98,6 +114,41 @@ def watch_query(client, name, dataset, cancel_after, outputs=None, on_view=None,
     if view.status in ("failed", "incomplete"):
         print(f"{name} ended {view.status}: {(view.info.error or view.missing[0].reason)[-300:]}")
     return run, view if view.status in ("complete", "incomplete") else None
+
+
+def run_checked_query(client, name, options, arguments):
+    """Return the run of one query over the data set "all". Its first view and its result are checked."""
+    views, outputs = [], [PROGRESS_KEY, END_TIMES_KEY] if arguments.progress_only else None
+
+    def keep_first_view(view):
+        views[:] = views or [view]
+
+    on_view = None if outputs else keep_first_view
+    run, result = watch_query(client, name, "all", arguments.timeout, outputs, on_view, arguments.lag, **options)
+    checksums = Checksums(arguments.checksums, Layout.from_arguments(arguments))
+    for view in filter(None, [*views, result]):
+        checksums.check_view(name, view)
+    return run
+
+
+def _run_arrival(client, arrival, start_at, stop_at):
+    time.sleep(max(0.0, start_at + arrival.seconds - time.time()))
+    # A browser fetches only the slice that it shows of a large live result.
+    outputs = [PROGRESS_KEY] if arrival.analysis.startswith("variations") else None
+    cancel_after = min(arrival.cancel_after, stop_at - time.time())
+    return watch_query(client, arrival.analysis, arrival.dataset, cancel_after, outputs)
+
+
+def run_arrivals(client, arrivals, start_at, arguments):
+    """Submit each of one analyst's `arrivals` at its time. Return (arrival, run) pairs, with every result checked."""
+    stop_at = start_at + arguments.seconds + arguments.drain_seconds
+    with ThreadPoolExecutor(len(arrivals)) as pool:
+        results = list(pool.map(lambda arrival: _run_arrival(client, arrival, start_at, stop_at), arrivals))
+    checksums = Checksums(arguments.checksums, Layout.from_arguments(arguments))
+    for arrival, (_, view) in zip(arrivals, results, strict=True):
+        if view is not None and view.event_count:
+            checksums.check_view(arrival.analysis, view)
+    return [(arrival, run) for arrival, (run, _) in zip(arrivals, results, strict=True)]
 
 
 def describe_usage(usages, slot_count):

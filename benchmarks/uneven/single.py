@@ -1,21 +1,28 @@
-"""Time newly edited queries over all uneven files on an idle cluster. First views and results are checked."""
+"""Time newly edited queries over all uneven files on an idle cluster. First views and results are checked.
+
+Each user is a process with an ordinary token and the default hash seed.
+"""
 
 import argparse
 import contextlib
-import functools
 import json
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 import livehist
-from benchmarks.uneven.checksums import Checksums
-from benchmarks.uneven.edits import END_TIMES_KEY, PROGRESS_KEY
+from benchmarks.processes import call_in_all, start_analyst
 from benchmarks.uneven.layout import Layout
 from benchmarks.uneven.monitoring import report_node_load
-from benchmarks.uneven.queries import add_cluster_arguments, describe_usage, open_cluster, register_files, watch_query
-from benchmarks.uneven.trials import Trials
+from benchmarks.uneven.queries import (
+    add_cluster_arguments,
+    describe_usage,
+    import_libraries,
+    open_cluster,
+    register_files,
+    run_checked_query,
+)
+from benchmarks.uneven.trials import report_latency, start_trial_process
 
 
 def parse_arguments(argv):
@@ -33,7 +40,7 @@ def parse_arguments(argv):
     return parser.parse_args(argv)
 
 
-def print_run(name, options, run, arguments):
+def print_run(admin, name, options, run, arguments):
     half_seconds = next((seconds for seconds, fraction in run.progress if fraction >= 0.5), run.seconds)
     lags = f", p95 lag {np.percentile(run.lags, 95):.2f}, last chunk to client {run.lags[-1]:.2f}" if run.lags else ""
     print(
@@ -45,30 +52,21 @@ def print_run(name, options, run, arguments):
     if arguments.timeline:
         print("  timeline:", "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline))
         print("  views:", ", ".join(f"{seconds:.1f} {fraction:.0%}" for seconds, fraction in run.progress))
+        print(admin.get_query(run.query_id).get_time_breakdown())
 
 
-def time_queries(clients, name, options, checksums, arguments):
-    """Run one query per client at once, and return the time of the slowest."""
-    first_views = {}
-    outputs = [PROGRESS_KEY, END_TIMES_KEY] if arguments.progress_only else None
-
-    def run_query(client):
-        on_view = functools.partial(first_views.setdefault, client)
-        return watch_query(client, name, "all", arguments.timeout, outputs, on_view, arguments.lag, **options)
-
-    with report_node_load(arguments.metrics), ThreadPoolExecutor(len(clients)) as pool:
-        runs, views = zip(*pool.map(run_query, clients), strict=True)
+def time_queries(admin, analysts, name, options, arguments):
+    """Run one query per analyst at once, and return the time of the slowest."""
+    with report_node_load(arguments.metrics):
+        runs = call_in_all(analysts, run_checked_query, name, options, arguments)
         for run in runs:
-            print_run(name, options, run, arguments)
-    for view in filter(None, [*views, *(() if outputs else first_views.values())]):
-        checksums.check_view(name, view)
+            print_run(admin, name, options, run, arguments)
     return max(run.seconds for run in runs)
 
 
 def main(argv=None):
     arguments = parse_arguments(argv)
     layout = Layout.from_arguments(arguments)
-    checksums = Checksums(arguments.checksums, layout)
     with open_cluster(arguments.local, layout) as settings, contextlib.ExitStack() as resources:
         admin = resources.enter_context(livehist.connect(**settings))
         started_at = time.monotonic()
@@ -76,16 +74,14 @@ def main(argv=None):
         print(
             f"{info.file_count} files, {info.event_count:,} events; registration {time.monotonic() - started_at:.1f} s"
         )
-        trial_client, *clients = (
-            resources.enter_context(livehist.connect(**settings | {"token": admin.create_token(f"analyst{index}")}))
-            for index in range(1 + arguments.concurrent)
-        )
+        users = (f"analyst{index}" for index in range(arguments.concurrent))
+        analysts = [resources.enter_context(start_analyst(admin, settings, user)) for user in users]
+        call_in_all(analysts, import_libraries)
         if arguments.trials:
-            trials = Trials(trial_client, checksums, layout)
-            trials.report_idle_latency()
-            resources.enter_context(trials.report_latency("beside these queries"))
+            trials = resources.enter_context(start_trial_process(admin, settings, arguments.checksums, layout))
+            resources.enter_context(report_latency(trials, "beside these queries"))
         total_seconds = sum(
-            time_queries(clients, name, options, checksums, arguments)
+            time_queries(admin, analysts, name, options, arguments)
             for name in arguments.analyses
             for options in arguments.options * arguments.repeats
         )

@@ -1,28 +1,36 @@
 """Open traffic: newly edited queries arrive at a fixed rate, whatever the cluster does. Every result is checked.
 
-A query that is refused, fails or does not complete counts as infinitely slow, unless its user cancelled it.
+Each analyst is a process with an ordinary token and the default hash seed, which needs about 200 MB and has submitted
+nothing before. A query that is refused, fails or does not complete counts as infinitely slow, unless its user
+cancelled it.
 """
 
 import argparse
+import contextlib
 import math
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-import loky
 import numpy as np
 
 import livehist
-from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, plan_arrivals, plan_datasets
-from benchmarks.uneven.checksums import Checksums
-from benchmarks.uneven.edits import PROGRESS_KEY
+from benchmarks.processes import call_in_all, start_analyst
+from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, ANALYST_COUNT, plan_arrivals, plan_datasets
 from benchmarks.uneven.layout import Layout
-from benchmarks.uneven.monitoring import report_node_load
+from benchmarks.uneven.monitoring import report_node_load, report_worker_usage
 from benchmarks.uneven.neighbors import NEIGHBORS, run_neighbor
-from benchmarks.uneven.queries import add_cluster_arguments, describe_usage, open_cluster, register_files, watch_query
+from benchmarks.uneven.queries import (
+    add_cluster_arguments,
+    describe_usage,
+    import_libraries,
+    open_cluster,
+    register_files,
+    run_arrivals,
+)
 
 SMALL_TRIAL_FILE_COUNT = 30
-START_DELAY_SECONDS = 10.0  # For the client processes to start, connect and import their libraries.
+START_DELAY_SECONDS = 1.0
 
 
 def parse_arguments(argv):
@@ -33,44 +41,20 @@ def parse_arguments(argv):
     parser.add_argument("--drain-seconds", type=float, default=120, help="queries are cancelled this long after it")
     parser.add_argument("--min-replicas", type=int, default=1, help="2 lets queries complete while nodes are down")
     parser.add_argument("--neighbor", choices=NEIGHBORS, help="what one more user runs during the arrivals")
-    parser.add_argument("--processes", type=int, default=6)
+    parser.add_argument("--analysts", type=int, default=ANALYST_COUNT, help="besides the one who submits the burst")
+    parser.add_argument("--timeline", action="store_true", help="also print where the workers' time went")
     parser.add_argument("--slowest", type=int, default=0, help="trials and scans whose timeline and usage to print")
     parser.add_argument("--list", action="store_true", help="print every query")
     return parser.parse_args(argv)
-
-
-def run_arrival(client, arrival, start_at, stop_at):
-    time.sleep(max(0.0, start_at + arrival.seconds - time.time()))
-    # A browser fetches only the slice that it shows of a large live result.
-    outputs = [PROGRESS_KEY] if arrival.analysis.startswith("variations") else None
-    cancel_after = min(arrival.cancel_after, stop_at - time.time())
-    return watch_query(client, arrival.analysis, arrival.dataset, cancel_after, outputs)
-
-
-def run_arrivals(arrivals, settings_by_user, warm_up_dataset, start_at, arguments):
-    """Return the run of each arrival."""
-    users = sorted({arrival.user for arrival in arrivals})
-    stop_at = start_at + arguments.seconds + arguments.drain_seconds
-    with ThreadPoolExecutor(len(arrivals)) as pool:
-        connections = pool.map(lambda user: livehist.connect(**settings_by_user[user]), users)
-        clients = dict(zip(users, connections, strict=True))
-        watch_query(clients[users[0]], "scan", warm_up_dataset, START_DELAY_SECONDS)
-        futures = [pool.submit(run_arrival, clients[item.user], item, start_at, stop_at) for item in arrivals]
-        results = [future.result() for future in futures]
-    checksums = Checksums(arguments.checksums, Layout.from_arguments(arguments))
-    for arrival, (_, view) in zip(arrivals, results, strict=True):
-        if view is not None and view.event_count:
-            checksums.check_view(arrival.analysis, view)
-    return [(arrival, run) for arrival, (run, _) in zip(arrivals, results, strict=True)]
 
 
 def print_group(label, runs):
     if not runs:
         return
     latencies = [run.seconds if run.status == "complete" else math.inf for run in runs]
-    median, p95, maximum = np.percentile(latencies, [50, 95, 100], method="inverted_cdf")
+    median, p95, p99, maximum = np.percentile(latencies, [50, 95, 99, 100], method="inverted_cdf")
     print(
-        f"{label}: {len(runs)} queries, median {median:.2f}, p95 {p95:.2f}, max {maximum:.2f} s; "
+        f"{label}: {len(runs)} queries, median {median:.2f}, p95 {p95:.2f}, p99 {p99:.2f}, max {maximum:.2f} s; "
         f"longest gap {max(run.max_gap for run in runs):.2f} s"
     )
 
@@ -88,7 +72,7 @@ def print_stages(runs, slowest_count):
     print(f"  median/p95: {', '.join(stages)}")
     for run in sorted(runs, key=lambda run: -run.seconds)[:slowest_count]:
         timeline = "; ".join(f"{seconds:.2f} {event}" for seconds, event in run.timeline)
-        print(f"  {run.seconds:.2f} s from {run.submitted_at:.0f}: {timeline}; {run.usage}")
+        print(f"  {run.query_id}, {run.seconds:.2f} s from {run.submitted_at:.0f}: {timeline}; {run.usage}")
 
 
 def print_summary(results, datasets, arguments):
@@ -121,27 +105,49 @@ def print_summary(results, datasets, arguments):
     print(f"answers correct; mean time: {np.mean([run.seconds for run in runs_by_group['all']]):.2f} s")
 
 
+def print_waiting(admin, results):
+    """Sum the queries' time breakdowns, and print that of the slowest query of each kind."""
+    breakdowns = {
+        run.query_id: admin.get_query(run.query_id).get_time_breakdown() for _, run in results if run.query_id
+    }
+    for kind in ("trial", "whole", "burst"):
+        runs = {run.query_id: run for arrival, run in results if arrival.kind == kind and run.query_id}
+        seconds = Counter()
+        for item in map(breakdowns.get, runs):
+            seconds.update({"slots": item.slot_seconds, "CPU": item.cpu_seconds, **item.waiting_seconds})
+        print(f"{kind}, seconds:", ", ".join(f"{name} {value:.1f}" for name, value in seconds.most_common()))
+        if slowest := max(runs.values(), key=lambda run: run.seconds, default=None):
+            print(f"The slowest took {slowest.seconds:.2f} s:\n{breakdowns[slowest.query_id]}\n")
+
+
 def main(argv=None):
     arguments = parse_arguments(argv)
     layout = Layout.from_arguments(arguments)
     datasets = plan_datasets(layout, arguments.min_replicas)
-    arrivals = plan_arrivals(layout.seed, datasets, arguments.rate, arguments.seconds)
-    users = sorted({"neighbor", *(arrival.user for arrival in arrivals)})
-    with open_cluster(arguments.local, layout) as settings, livehist.connect(**settings) as client:
+    arrivals = plan_arrivals(layout.seed, datasets, arguments.rate, arguments.seconds, arguments.analysts)
+    users = sorted({arrival.user for arrival in arrivals})
+    with open_cluster(arguments.local, layout) as settings, contextlib.ExitStack() as resources:
+        admin = resources.enter_context(livehist.connect(**settings))
         with ThreadPoolExecutor(8) as threads:
-            list(threads.map(lambda name: register_files(client, name, datasets[name]), datasets))
-            tokens = threads.map(client.create_token, users)
-            settings_by_user = {user: settings | {"token": token} for user, token in zip(users, tokens, strict=True)}
+            list(threads.map(lambda name: register_files(admin, name, datasets[name]), datasets))
+        neighbor_users = ["neighbor"] if arguments.neighbor else []
+        processes = {
+            user: resources.enter_context(start_analyst(admin, settings, user)) for user in users + neighbor_users
+        }
+        call_in_all(processes.values(), import_libraries)
         start_at = time.time() + START_DELAY_SECONDS
-        print(f"{len(arrivals)} queries of {len(users) - 1} users start at Unix time {start_at:.0f}", flush=True)
-        shared = (settings_by_user, min(datasets, key=lambda name: len(datasets[name])), start_at, arguments)
-        count = min(arguments.processes, len(arrivals))
-        with report_node_load(arguments.metrics), loky.ProcessPoolExecutor(count + 1) as pool:
-            futures = [pool.submit(run_arrivals, arrivals[index::count], *shared) for index in range(count)]
+        print(f"{len(arrivals)} queries of {len(users)} processes start at Unix time {start_at:.0f}", flush=True)
+        usage_report = report_worker_usage(admin, arguments.seconds) if arguments.timeline else contextlib.nullcontext()
+        with report_node_load(arguments.metrics), usage_report:
+            for user in users:
+                own_arrivals = [arrival for arrival in arrivals if arrival.user == user]
+                processes[user].start_call(run_arrivals, own_arrivals, start_at, arguments)
             if arguments.neighbor:
                 inputs = (list(datasets)[-1], start_at + arguments.seconds, arguments.checksums, layout)
-                print(pool.submit(run_neighbor, arguments.neighbor, settings_by_user["neighbor"], *inputs).result())
-            results = [result for future in futures for result in future.result()]
+                print(processes["neighbor"].call_function(run_neighbor, arguments.neighbor, *inputs))
+            results = [result for user in users for result in processes[user].receive_result()]
+        if arguments.timeline:
+            print_waiting(admin, results)
     print_summary(sorted(results, key=lambda result: result[0]), datasets, arguments)
 
 

@@ -1,0 +1,169 @@
+"""The typical query at its size in bytes, beside the least time that the same cores need. Every view is checked.
+
+A worker's names are hard links to a few distinct files, so each query's timeline states the bytes that disks delivered.
+On a cluster, run `data` and `limit` on each worker, and `query` as the administrator. `local` does all three on this
+machine, with fewer files, one worker per core and a warm page cache.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import loky
+import numpy as np
+import psutil
+
+import livehist
+from benchmarks.full_size.analysis import watch_query
+from benchmarks.full_size.bare_loop import measure_scan
+from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, count_sites, link_files, write_sources
+from benchmarks.processes import start_analyst, start_cluster
+from benchmarks.timing import time_call
+
+FILES_PER_WORKER = 20_000 / 600
+MAX_LOCAL_WORKER_COUNT = 12
+# A worker of 4 GiB. Local files are few, and the column cache would answer for all their other names.
+LOCAL_WORKER_SETTINGS = {"memory_limit_bytes": 3 << 30, "column_cache_bytes": 0}
+
+
+def parse_event_count(text):
+    if (count := int(text)) <= 0 or count % CLUSTER_SIZE:
+        raise argparse.ArgumentTypeError(f"{count} is not a positive multiple of {CLUSTER_SIZE}")
+    return count
+
+
+def parse_arguments(argv):
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name, function):
+        command = commands.add_parser(
+            name, help=function.__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        )
+        command.set_defaults(function=function)
+        command.add_argument("--events", type=parse_event_count, default=40_000, help="per file; 40,000 take 2 GB")
+        return command
+
+    data, limit = add_command("data", write_data), add_command("limit", print_scan_rates)
+    query, local = add_command("query", query_cluster), add_command("local", query_local_cluster)
+    for command in data, limit, local:
+        command.add_argument("directory", type=lambda text: Path(text).resolve(), help="reused between runs")
+    core_count = min(len(os.sched_getaffinity(0)), MAX_LOCAL_WORKER_COUNT)
+    for command, worker_count, file_count, source_count in (data, 12, FILES_PER_WORKER, 8), (local, core_count, 4, 1):
+        command.add_argument("--workers", type=int, default=worker_count, help="at up to six sites of equal size")
+        command.add_argument("--files-per-worker", type=float, default=file_count, help="without second replicas")
+        command.add_argument("--distinct-files", type=int, default=source_count, help="on this machine's disk")
+    data.add_argument("--worker-index", type=int, required=True, help="workers are numbered site by site")
+    for command in limit, query, local:
+        command.add_argument("--collections", type=int, nargs="+", default=[10, 40], help="to read, of 40")
+    query.add_argument("--files-per-second", type=float, nargs="+", help="the sums of the workers' `limit` figures")
+    for command in query, local:
+        command.add_argument("--repeats", type=int, default=1, help="each after an edit, by the same analyst")
+        command.add_argument("--options", type=json.loads, default={}, help="of `submit`, as a JSON object")
+        command.add_argument("--timeout", type=float, default=900, help="seconds after which a query is stopped")
+    local.add_argument("--worker-settings", type=json.loads, default=LOCAL_WORKER_SETTINGS, help="a JSON object")
+    return parser.parse_args(argv)
+
+
+def prepare_sources(arguments):
+    return write_sources(arguments.directory / "sources", arguments.events, arguments.distinct_files)
+
+
+def write_data(arguments):
+    """Write one worker's files under its storage root."""
+    file_count = round(arguments.files_per_worker * arguments.workers)
+    link_files(arguments.directory, prepare_sources(arguments), arguments.worker_index, arguments.workers, file_count)
+    os.sync()
+
+
+def print_scan_rates(arguments):
+    """Time the bare loop over one worker's distinct files, read from its disk."""
+    paths = sorted(arguments.directory.glob(f"sources/events{arguments.events}-*"))
+    for collection_count in arguments.collections:
+        byte_count, seconds = measure_scan(paths, collection_count, is_direct=True)
+        print(f"{collection_count} collections: {1 / seconds:.4f} files/s, {byte_count / seconds / 1e6:.0f} MB/s")
+
+
+def print_timeline(settings, query_id):
+    variables = {f"LIVEHIST_{name.upper()}": value for name, value in settings.items() if value}
+    command = [sys.executable, "-m", "livehist", "query", "timeline", query_id]
+    subprocess.run(command, env=os.environ | variables, check=True)
+
+
+def describe_run(run, limit_seconds):
+    times = [seconds for seconds, _ in run.progress] or [run.seconds]
+    fraction = run.progress[-1][1] if run.progress else 0
+    text = f"{run.status} in {run.seconds:.1f} s" + (f", at {fraction:.1%}" if fraction < 1 else "")
+    if limit_seconds and fraction:
+        text += f"; limit {limit_seconds:.1f} s, ratio {run.seconds / fraction / limit_seconds:.2f}"
+    gap = np.diff([0, *times]).max()
+    return f"{text}; {len(run.progress)} correct views, the first at {times[0]:.1f} s, longest gap {gap:.1f} s"
+
+
+def time_queries(settings, rates, arguments):
+    """`rates` are the bare loop's files per second on all workers together, for each of `arguments.collections`."""
+    summaries = []
+    with livehist.connect(**settings) as admin, start_analyst(admin, settings, "analyst") as analyst:
+        if DATASET not in (info.name for info in admin.list_datasets()):
+            seconds, _ = time_call(admin.register_dataset, DATASET, f"{DATASET}/*.root", allow_duplicates=True)
+            summaries.append(f"registration: {seconds:.1f} s")
+        info = admin.get_dataset(DATASET)
+        print(f"{info.file_count:,} files, {info.event_count:,} events, {info.byte_count / 1e9:,.1f} GB", flush=True)
+        for collection_count, rate in zip(arguments.collections, rates, strict=True):
+            for _ in range(arguments.repeats):
+                inputs = arguments.events, collection_count, arguments.options, arguments.timeout
+                run = analyst.call_function(watch_query, *inputs)
+                summaries.append(
+                    f"{collection_count} collections: {describe_run(run, rate and info.file_count / rate)}"
+                )
+                print(f"\n{summaries[-1]}", flush=True)
+                print_timeline(settings, run.query_id)
+    print("", *summaries, sep="\n")
+
+
+def query_cluster(arguments):
+    """Query the cluster of LIVEHIST_CONFIG, after registering the files if necessary."""
+    time_queries({}, arguments.files_per_second or [None] * len(arguments.collections), arguments)
+
+
+def pin_process_tree(pid, core):
+    for process in [root := psutil.Process(pid), *root.children(recursive=True)]:
+        for thread in process.threads():
+            os.sched_setaffinity(thread.id, {core})
+
+
+def query_local_cluster(arguments):
+    """Run everything on this machine. The masters, the links and the client share the workers' cores."""
+    cores, sources = sorted(os.sched_getaffinity(0))[: arguments.workers], prepare_sources(arguments)
+    roots = [arguments.directory / f"worker{index}" for index in range(arguments.workers)]
+    for index, root in enumerate(roots):
+        link_files(root, sources, index, len(roots), round(arguments.files_per_worker * len(roots)))
+    rates = []
+    with loky.ProcessPoolExecutor(len(cores)) as pool:
+        for collection_count in arguments.collections:
+            pool.submit(measure_scan, sources, collection_count, False).result()  # Loads the page cache.
+            scans = [pool.submit(measure_scan, (2 * sources)[-2:], collection_count, False, core) for core in cores]
+            rates.append(sum(1 / scan.result()[1] for scan in scans))
+    site_size = len(roots) // count_sites(len(roots))
+    roots_by_site = {f"site{i // site_size}": roots[i : i + site_size] for i in range(0, len(roots), site_size)}
+    with start_cluster(
+        sites=dict.fromkeys(roots_by_site),
+        workers_per_site=site_size,
+        worker_roots=roots_by_site,
+        node_settings={"worker": arguments.worker_settings},
+    ) as (settings, nodes):
+        for index, pid in enumerate(pid for role, pid in nodes if role == "worker"):
+            pin_process_tree(pid, cores[index % len(cores)])
+        time_queries(settings, rates, arguments)
+
+
+def main(argv=None):
+    arguments = parse_arguments(argv)
+    arguments.function(arguments)
+
+
+if __name__ == "__main__":
+    main()
