@@ -40,7 +40,7 @@ def create_counters() -> Counters:
 def read_counters(directory: Path = Path("/proc")) -> Counters:
     """Return the counters of the cores that this process may use, with all their idle time as `BLOCKED`.
 
-    It takes about 0.2 ms. psutil takes five times as long, and counts stacked block devices twice.
+    It takes 0.15 ms. psutil takes over twice as long, and counts stacked block devices twice.
     """
     counters, daemon = create_counters(), os.times()
     names = {b"cpu%d" % core for core in os.sched_getaffinity(0)}
