@@ -56,11 +56,12 @@ class SiteLocation(NamedTuple):
 
     address: str
     root_names: Collection[str]
+    list_forbidden_roots: Callable[[str], Collection[str]] = lambda user: ()
 
     def omit_derived_roots(self, required_roots: Collection[str]) -> "SiteLocation":
         """Patterns must not match derived files, which are deleted with their own data sets."""
         roots = [root for root in self.root_names if root in required_roots or not is_derived_root(root)]
-        return SiteLocation(self.address, roots)
+        return self._replace(root_names=roots)
 
 
 GetSites = Callable[[], Mapping[str, SiteLocation | None]]
@@ -134,6 +135,7 @@ class ClusterScan:
         self._network = network
         self._get_sites = get_sites
         self._site_by_root: dict[str, str] = {}
+        self._forbidden_roots: set[str] = set()  # They are not scanned for `user`.
         self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
         self._max_index_bytes = 0
         self._accepts_mirrors = False  # See `StorageRoot.has_only_replicas`.
@@ -158,7 +160,7 @@ class ClusterScan:
         """Return the files that `patterns` match, with their replicas. Raises `RegistrationError`."""
         self._accepts_mirrors = True
         listings = await self._match_under_all_roots(patterns, known_roots, allow_missing)
-        raise_problems(await run_gil_bound(list_unmatched_patterns, patterns, listings))
+        raise_problems(await self._list_unmatched_patterns(patterns, listings))
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, depth, url_cache)
         await self._hash_uncompared_files(descriptions, listings, url_cache)
@@ -171,7 +173,7 @@ class ClusterScan:
     ) -> tuple[list[FileRecord], Resolution]:
         """Like `find_files`, for one query. That needs only the replicas that `patterns` themselves match."""
         listings = await self._match_named_files(patterns) or await self._match_under_all_roots(patterns, known_roots)
-        problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
+        problems = await self._list_unmatched_patterns(patterns, listings)
         raise_problems([] if skips_unreadable else problems)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         required_files, further_files = await run_gil_bound(_separate_replicas, files_by_root, self._further_replicas)
@@ -189,6 +191,13 @@ class ClusterScan:
         file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
         return files, Resolution(file_indexes, problems)
 
+    async def _list_unmatched_patterns(
+        self, patterns: Sequence[FilePattern], listings: Mapping[str, Listing]
+    ) -> list[str]:
+        roots = ", ".join(sorted(self._forbidden_roots))
+        suffix = f" (user {self.user!r} is not among the readers of {roots})" if roots else ""
+        return [problem + suffix for problem in await run_gil_bound(list_unmatched_patterns, patterns, listings)]
+
     async def _hash_uncompared_files(
         self, descriptions: dict[str, Descriptions], listings: Mapping[str, Listing], url_cache: UrlCache
     ) -> None:
@@ -201,7 +210,7 @@ class ClusterScan:
     async def check_files(self, patterns: Sequence[FilePattern], known_roots: Collection[str]) -> CheckedFiles:
         """Separate the readable matches of `patterns` from the others. An unreachable root is a `RegistrationError`."""
         listings = await self._match_under_all_roots(patterns, known_roots)
-        problems = await run_gil_bound(list_unmatched_patterns, patterns, listings)
+        problems = await self._list_unmatched_patterns(patterns, listings)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
         descriptions = await self._describe_files(files_by_root, listings, ScanDepth.INDEX)
         readable_patterns = await run_gil_bound(select_readable_files, files_by_root, descriptions)
@@ -232,17 +241,20 @@ class ClusterScan:
             sites = sorted(
                 (site, item and item.omit_derived_roots(required_roots)) for site, item in self._get_sites().items()
             )
+            self._forbidden_roots = {
+                root for _, item in sites if item and self.user for root in item.list_forbidden_roots(self.user)
+            }
             self._site_by_root = {
                 root: site
                 for site, location in reversed(sites)
                 if location is not None and location.root_names
-                for root in sorted({EXTERNAL_ROOT, *location.root_names})
+                for root in sorted({EXTERNAL_ROOT, *location.root_names} - self._forbidden_roots)
             }
             for site, location in sites:
                 if location is not None:
                     self._site_by_root.setdefault(EXTERNAL_ROOT, site)
             problems = [f"site {site} is unreachable" for site, location in sites if location is None]
-            if missing_roots := sorted(set(required_roots) - self._site_by_root.keys()):
+            if missing_roots := sorted(set(required_roots) - self._site_by_root.keys() - self._forbidden_roots):
                 problems += [f"storage root {root} is unreachable" for root in missing_roots]
             elif not self._site_by_root:
                 problems.append("no site is reachable")

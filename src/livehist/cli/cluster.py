@@ -78,11 +78,16 @@ def start_cluster(
     master_count: Annotated[int, Option(help="1 with SQLite, or 3 with etcd.")] = 1,
     wan_rtt_ms: Annotated[float | None, Option(help="Emulated round trip. Default: 40, or 0 with one site.")] = None,
     wan_mbit_s: Annotated[float | None, Option(help="Emulated link rate; 0 is unlimited. Default: 1000.")] = None,
+    readers: Annotated[
+        list[str] | None,
+        Option(metavar="SITE=USERS", help="Who may read a site's URL with your credentials: all, or USER,USER."),
+    ] = None,
     foreground: Annotated[bool, Option("--foreground", help="Run until Ctrl-C instead of in the background.")] = False,
 ) -> None:
     """Start a cluster on this machine."""
     from livehist.deploy import hosting
     from livehist.deploy.local_cluster import LocalCluster
+    from livehist.deploy.root_readers import choose_local_readers
 
     if not foreground:
         _print_started_cluster(hosting.start_host_process(_build_foreground_command(context), state_directory))
@@ -91,9 +96,12 @@ def start_cluster(
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as resources:
         cluster: LocalCluster | hosting.ConfiguredCluster
         if config_directory is None:
-            sites = _parse_sites(site) if site else _list_sites(data)
+            sites = _parse_assignments("--site", "NAME=ROOT", site) if site else _list_sites(data)
+            users_by_site = _parse_assignments("--readers", "SITE=USERS", readers or [])
+            readers_by_site = choose_local_readers(sites, users_by_site, state_directory)
             arguments = (workers_per_site, slots_per_worker, state_directory, wan_rtt_ms, wan_mbit_s)
-            cluster = resources.enter_context(LocalCluster(sites, *arguments, master_count=master_count))
+            cluster = LocalCluster(sites, *arguments, master_count=master_count, readers=readers_by_site)
+            resources.enter_context(cluster)
         else:
             cluster = resources.enter_context(hosting.start_configured_cluster(config_directory, state_directory))
         with hosting.publish_cluster(state_directory, cluster.nodes, cluster.client_settings_path) as record:
@@ -160,14 +168,15 @@ def _build_foreground_command(context: typer.Context) -> list[str]:
     return command
 
 
-def _parse_sites(arguments: list[str]) -> dict[str, str]:
-    sites: dict[str, str] = {}
+def _parse_assignments(option: str, form: str, arguments: list[str]) -> dict[str, str]:
+    values: dict[str, str] = {}
     for argument in arguments:
-        name, _, location = argument.partition("=")
-        if not location or name in sites:
-            raise InvalidRequestError(f"--site must have the form NAME=ROOT with a unique NAME, not {argument!r}")
-        sites[name] = location
-    return sites
+        name, _, value = argument.partition("=")
+        if not value or name in values:
+            key = form.partition("=")[0]
+            raise InvalidRequestError(f"{option} must have the form {form} with a unique {key}, not {argument!r}")
+        values[name] = value
+    return values
 
 
 def _list_sites(directory: Path) -> dict[str, str]:

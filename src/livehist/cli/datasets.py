@@ -50,7 +50,12 @@ def _parse_metadata_item(item: str) -> tuple[str, Any]:
 
 def summarize_dataset(info: "DatasetInfo") -> str:
     size = format_quantity(info.byte_count, "B")
-    return f"{info.name}: {info.file_count:,} files, {info.event_count:,} events, {size}"
+    summary = f"{info.name}: {info.file_count:,} files, {info.event_count:,} events, {size}"
+    return f"{summary}; {_describe_unavailable_files(info)}" if info.unavailable_file_count else summary
+
+
+def _describe_unavailable_files(info: "DatasetInfo") -> str:
+    return f"{info.unavailable_file_count:,} files with {info.unavailable_event_count:,} events have no reachable copy"
 
 
 @dataset_app.command("register")
@@ -175,11 +180,15 @@ def download_dataset(client: "Client", name: str, output_directory: Path) -> Non
 @pass_client
 def list_datasets(client: "Client") -> None:
     """List the data sets that you can read."""
+    infos = client.list_datasets()
     rows = [
         (info.name, info.file_count, info.event_count, format_quantity(info.byte_count, "B"), info.owner)
-        for info in client.list_datasets()
+        for info in infos
     ]
     print_table(["Name", ">Files", ">Events", ">Size", "Owner"], rows)
+    for info in infos:
+        if info.unavailable_file_count:
+            print_line(f"{info.name} is incomplete: {_describe_unavailable_files(info)}", "yellow")
 
 
 @dataset_app.command("show")

@@ -1,5 +1,6 @@
 """Builds the server of each role, with its stores and subprocesses, from a node's configuration."""
 
+import functools
 import logging
 import os
 from collections.abc import Callable, Coroutine
@@ -14,6 +15,7 @@ from livehist.client.settings import get_settings_path
 from livehist.control.cluster_identity import IdentityFile
 from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
 from livehist.deploy.metadata_store import open_metadata_store
+from livehist.deploy.root_readers import check_readers, list_declared_readers
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.events.cache.column_cache import ColumnCache
@@ -35,6 +37,7 @@ from livehist.system.hash_secret import can_set_hash_secret
 from livehist.timeline.counters import read_counters
 from livehist.timeline.recorder import Recorder
 from livehist.transport.interface import Handler, Network
+from livehist.worker.departure import leave_cluster
 from livehist.worker.derived.executor_requests import write_parts
 from livehist.worker.derived.replication import Replicator
 from livehist.worker.derived.run_files import DerivedStorage
@@ -43,14 +46,17 @@ from livehist.worker.executors.pool import ExecutorPool
 from livehist.worker.root_directory import RootDirectory
 from livehist.worker.server import WorkerServer
 
+Service = Callable[[], Coroutine[Any, Any, None]]
+
 logger = logging.getLogger(__name__)
 
 
 class Assembly(NamedTuple):
-    """The node serves `handler` and runs each of `services` until it stops."""
+    """The node serves `handler` and runs each of `services` until it stops. A signal first calls `drain`."""
 
     handler: Handler
-    services: list[Callable[[], Coroutine[Any, Any, None]]]
+    services: list[Service]
+    drain: Service | None = None
 
 
 async def assemble_node(
@@ -59,6 +65,8 @@ async def assemble_node(
     """Build the node, and register whatever must be closed with `resources`."""
     if isinstance(config, MasterConfig):
         return await _assemble_master(config, network, resources, results)
+    assert isinstance(config, SiteNodeConfig)
+    check_readers(config.storage_roots)
     if isinstance(config, SubmasterConfig):
         return _assemble_submaster(config, network, resources, results)
     assert isinstance(config, WorkerConfig)
@@ -109,6 +117,7 @@ def _assemble_submaster(
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
         file_service=DerivedService(file_service, store, network, is_disk_hung=store_watchdog.is_hung),
         identity_file=IdentityFile(Path(config.state_directory)),
+        readers_by_root=list_declared_readers(config.storage_roots),
         is_disk_hung=watchdog.is_hung,
         results=results,
     )
@@ -184,6 +193,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         column_cache_bytes=config.column_cache_bytes,
         identity_file=IdentityFile(Path(config.state_directory)),
         forbids_ptrace=forbids_ptrace,
+        readers_by_root=list_declared_readers(config.storage_roots),
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
         recorder=Recorder(slot_count, read_counters),
@@ -191,7 +201,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     (pool,) = pools
     resources.push_async_callback(pool.close)
     await pool.start()  # The worker attaches to its sub-master only once it can run a packet.
-    return Assembly(server, [server.run, watchdog.run, store_watchdog.run])
+    drain = functools.partial(leave_cluster, config.name, server, store, network, config.drain_timeout)
+    return Assembly(server, [server.run, watchdog.run, store_watchdog.run], drain)
 
 
 def _trusts_all_users(config: SiteNodeConfig) -> bool:
@@ -239,7 +250,8 @@ def _create_file_service(
 def _list_hidden_paths(config: SiteNodeConfig) -> list[str]:
     """Derived files are private, so an executor reads those of its query through the daemon."""
     settings_paths = os.path.abspath(get_settings_path()), os.path.expanduser("~/.config/livehist")
-    return [*config.hidden_paths, *settings_paths, str(_get_derived_directory(config))]
+    index_paths = (path for root in config.storage_roots for path in root.list_restricted_paths())
+    return [*config.hidden_paths, *settings_paths, *index_paths, str(_get_derived_directory(config))]
 
 
 def _count_cores() -> int:

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from livehist.environment.store import DEFAULT_ENVIRONMENT_CACHE_BYTES
 from livehist.errors import InvalidRequestError
+from livehist.migrations.deploy import migrate_node_config
 from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, split_address
 from livehist.transport.credentials import TlsFiles
 
-CONFIG_FORMAT_VERSION = 1
+CONFIG_FORMAT_VERSION = 2
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"
 
 Role = Literal["master", "submaster", "worker"]
@@ -192,6 +193,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     preload_coffea: bool = True
     template_hash_secret: Annotated[str, Meta(pattern="^([0-9a-f]{48})?$")] = ""
     readable_paths: list[str] = []
+    drain_timeout: Annotated[float, Meta(ge=0)] = 25.0  # systemd, Slurm and Kubernetes send SIGKILL after 30 s.
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -215,16 +217,17 @@ def resolve_location(base_directory: Path, location: str | os.PathLike[str]) -> 
     return location if is_url(location) else os.path.abspath(base_directory / os.path.expanduser(location))
 
 
-def read_toml(path: Path, value_type: Any) -> Any:
+def read_toml(path: Path, value_type: Any, migrate: Callable[[dict[str, Any]], object] = bool) -> Any:
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=value_type)
+        migrate(table := msgspec.toml.decode(path.read_text(encoding="utf-8-sig")))
+        return msgspec.convert(table, value_type, str_keys=True)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise InvalidRequestError(f"cannot load {path}: {error}") from error
 
 
 def decode_config(path: Path) -> NodeConfig:
     """Return the configuration as it is written."""
-    return cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig))
+    return cast(NodeConfig, read_toml(path, MasterConfig | SubmasterConfig | WorkerConfig, migrate_node_config))
 
 
 def load_config(path: Path) -> NodeConfig:

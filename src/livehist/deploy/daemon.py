@@ -13,7 +13,7 @@ import prometheus_client
 import uvloop
 
 from livehist.deploy.allocator import configure_allocator, trim_heap_periodically
-from livehist.deploy.assembly import assemble_node
+from livehist.deploy.assembly import Service, assemble_node
 from livehist.deploy.config import MasterConfig, NodeConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.deploy.garbage_collection import collect_periodically, configure_collector
@@ -71,7 +71,7 @@ def load_credentials(config: NodeConfig) -> Credentials:
 
 async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-blocking"))
-    _cancel_on_signals()
+    shutdown = _Shutdown()
     network = TcpNetwork(load_credentials(config), config.routes)
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(
@@ -82,6 +82,7 @@ async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None) 
         await network.listen(config.get_listen_address(), assembly.handler)
         logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
         services = [service() for service in assembly.services] + ([merge_server.supervise()] if merge_server else [])
+        shutdown.drain = assembly.drain
         await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])
 
 
@@ -95,14 +96,23 @@ async def _monitor_node_certificates(config: NodeConfig) -> None:
     await monitor_certificates(expiry_time_by_path)
 
 
-def _cancel_on_signals() -> None:
-    task = asyncio.current_task()
-    assert task is not None
+class _Shutdown:
+    """Cancels the current task at SIGTERM or SIGINT, once `drain` has ended. SIGINT interrupts a drain in progress."""
 
-    def start_shutdown() -> None:
-        if not task.cancelling():
+    def __init__(self) -> None:
+        self.drain: Service | None = None
+        self._drain_task: asyncio.Task[None] | None = None
+        self._task = asyncio.current_task()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, self._handle_signal, signal_number)
+
+    def _handle_signal(self, signal_number: int) -> None:
+        if self.drain is not None and self._drain_task is None:
+            self._drain_task = asyncio.create_task(self.drain())
+            self._drain_task.add_done_callback(lambda _: self._cancel_task())
+        elif self.drain is None or signal_number == signal.SIGINT:
+            self._cancel_task()
+
+    def _cancel_task(self) -> None:
+        if self._task is not None and not self._task.cancelling() and self._task.cancel():
             signal.alarm(SHUTDOWN_TIMEOUT_SECONDS)  # Ends the process if a thread is blocked on a hung disk.
-            task.cancel()
-
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        task.get_loop().add_signal_handler(signal_number, start_shutdown)

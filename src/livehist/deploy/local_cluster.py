@@ -12,6 +12,8 @@ from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, get_args
 
+import msgspec
+
 from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import read_settings
 from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, SiteNodeConfig, resolve_location
@@ -24,7 +26,7 @@ from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError
-from livehist.model.files import is_url
+from livehist.model.files import Readers, is_url
 
 if TYPE_CHECKING:
     from livehist.client.client import Client
@@ -51,6 +53,8 @@ class LocalCluster:
         execution_log: Whether each worker records the chunks that it runs in `execution_log_directory`.
         node_settings: For each role, values that replace those in its nodes' configuration.
         tls: Whether connections use TLS, as between machines. Clients then need `ca_file`.
+        readers: For each site whose root is a URL, the users who may read it with this process's storage credentials.
+            The default is "all": every user for whom this cluster's administrator creates a client or a token.
     """
 
     def __init__(
@@ -67,10 +71,13 @@ class LocalCluster:
         execution_log: bool = False,
         node_settings: Mapping[str, Mapping[str, Any]] | None = None,
         tls: bool = False,
+        readers: Mapping[str, Readers | list[str] | None] | None = None,
     ) -> None:
         _check_arguments(sites, slots_per_worker, master_count, node_settings or {})
         _check_link(wan_rtt_ms=wan_rtt_ms, wan_mbit_s=wan_mbit_s)
         self._location_by_site = {site: _resolve_root(location) for site, location in sites.items()}
+        self._readers_by_site = _convert_readers(readers or {})
+        self._check_sites(self._readers_by_site)
         workers = self._list_workers(workers_per_site, worker_roots or {})
         if wan_rtt_ms is None:
             wan_rtt_ms = DEFAULT_WAN_RTT_MS if len(sites) > 1 else 0
@@ -198,7 +205,13 @@ class LocalCluster:
         self._wan = resources.enter_context(closing(ServiceProcess("livehist.testing.wan", log_directory / "wan.log")))
         self._group = resources.enter_context(closing(NodeGroup(log_directory)))
         self._planner = LocalPlanner(
-            self._location_by_site, self.state_directory, self._config_directory, ports, self._wan, tls
+            self._location_by_site,
+            self.state_directory,
+            self._config_directory,
+            ports,
+            self._wan,
+            tls,
+            self._readers_by_site,
         )
 
     def _start_nodes(self, master_count: int, workers: Sequence[tuple[str, str | None]]) -> None:
@@ -285,6 +298,13 @@ def _check_link(**values: float | None) -> None:
     for name, value in values.items():
         if value is not None and not 0 <= value < math.inf:
             raise InvalidRequestError(f"{name} must be finite and at least 0, not {value}")
+
+
+def _convert_readers(readers: object) -> dict[str, Readers | None]:
+    try:
+        return msgspec.convert(readers, dict[str, Readers | None])
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f'readers must map site names to lists of users or to "all": {error}') from error
 
 
 def _resolve_root(location: Location | None) -> str | None:

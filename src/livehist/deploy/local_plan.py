@@ -20,7 +20,7 @@ from livehist.deploy.files import get_index_directory, get_node_state_directory,
 from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
-from livehist.model.files import StorageRoot
+from livehist.model.files import ALL_USERS, Readers, StorageRoot, is_url
 from livehist.system.hash_secret import get_hash_secret
 from livehist.transport.addresses import join_address, split_address
 
@@ -40,11 +40,16 @@ class LocalPlanner:
         ports: PortReservations,
         wan: ServiceProcess,
         uses_tls: bool,
+        readers_by_site: Mapping[str, Readers | None],
     ) -> None:
+        self._readers_by_site = readers_by_site
         self._location_by_site = location_by_site
         self._state_directory = state_directory
         self._config_directory = config_directory
         self._hidden_paths = [str(config_directory.path), *list_private_directories(state_directory)]
+        self._hidden_paths += (
+            path for root in self._build_roots(location_by_site) for path in root.list_restricted_paths()
+        )
         self._ports = ports
         self._wan = wan
         self._uses_tls = uses_tls
@@ -161,6 +166,7 @@ class LocalPlanner:
                 location,
                 get_index_directory(self._state_directory, name),
                 has_only_replicas="inferred" if location.lower().startswith(("http://", "https://")) else False,
+                readers=self._readers_by_site.get(name, ALL_USERS if is_url(location) else None),
             )
             for name, location in location_by_name.items()
             if location is not None

@@ -30,6 +30,7 @@ from livehist.deploy.config import (
 )
 from livehist.deploy.config_directory import ETCD_TLS_FILES, NODE_TLS_FILES
 from livehist.deploy.files import get_index_directory, get_node_state_directory, list_private_directories
+from livehist.deploy.root_readers import inherit_readers
 from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, join_address, split_address
@@ -275,7 +276,7 @@ class TopologyPlanner:
     def _resolve_root(self, root: StorageRoot) -> StorageRoot:
         index_directory = root.index_directory or get_index_directory(self._state_directory, root.name)
         return replace(
-            root,
+            inherit_readers(root, self._previous_configs),
             location=resolve_location(self._base_directory, root.location),
             index_directory=resolve_location(self._base_directory, index_directory),
         )

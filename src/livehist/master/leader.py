@@ -17,6 +17,7 @@ from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.client_service import ClientService
+from livehist.master.dataset_checks import DatasetChecks
 from livehist.master.derived import manager
 from livehist.master.derived.downloads import DownloadService
 from livehist.master.derived.publisher import Publisher
@@ -32,16 +33,17 @@ from livehist.master.queries.retention import RetentionClock
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
+from livehist.master.root_access import RootAccess
 from livehist.master.settings import LeaderSettings
 from livehist.master.term_log import TermLog
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.store import ResultStore
-from livehist.model.client_messages import Mutation, VerifyDataset
+from livehist.model.client_messages import DrainProgress, Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, Report
-from livehist.model.derived_messages import LocateRoots, RootServers
+from livehist.model.derived_messages import HandOverFiles, LocateRoots, RootServers
 from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
@@ -105,6 +107,10 @@ class Leader:
         )
         self._workers = WorkerTable(store, network, self._machine.children, self._derived)
         self._machine_table = MachineTable()
+        self._access = RootAccess(store, self.catalog.get_manifest)
+        self._checks = DatasetChecks(
+            self._access, self._machine.children, self.catalog, self._table, self._runner, self._derived
+        )
         self._clients = ClientService(
             settings,
             store.term,
@@ -133,6 +139,7 @@ class Leader:
             self._table.load(),
             self._requests.load(),
             self._workers.load(),
+            self._access.load(),
             self._term_log.load(),
             self._retention_clock.load(),
         )
@@ -152,6 +159,7 @@ class Leader:
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._workers.run())
+        self.tasks.spawn(self._checks.run())
         self.tasks.spawn(self._term_log.run())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
@@ -172,6 +180,8 @@ class Leader:
         for events in self._machine.receive_report(report, get_time()):
             self._get_committer(events.job_id).query.logs.extend(events.logs)
             self._suspect_unreadable_files(events)
+        if any(member.readers_by_root for member in report.members):
+            self._checks.update_readers()
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
@@ -182,7 +192,8 @@ class Leader:
             # The lease depends on clock rates. Only this read proves that no later term has answered a client.
             confirmation = self.tasks.spawn(self._store.confirm_leadership())
             try:
-                return await self._clients.handle_request(request, request.user)
+                await self._checks.check_request(request.message, request.user)
+                return await self._checks.complete_reply(await self._clients.handle_request(request, request.user))
             finally:
                 await confirmation
         match request.message:
@@ -190,6 +201,8 @@ class Leader:
                 return Reply(await self._receive_batch(delivery, request.payload))
             case LocateRoots(excluded_roots, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
+            case HandOverFiles(name):
+                return Reply(DrainProgress(await self._workers.hand_over_files(name)))
             case LocateRoots(roots):
                 return Reply(RootServers(self._stores.locate_roots(roots)))
             case GetArtifacts(digests):
@@ -310,5 +323,6 @@ class Leader:
     def _locate_sites(self) -> dict[str, SiteLocation | None]:
         locations: dict[str, SiteLocation | None] = dict.fromkeys(self._settings.site_names)
         for name, site in self._machine.children.items():
-            locations[name] = SiteLocation(site.report.address, list(site.capacity.servers_by_root))
+            roots = list(site.capacity.servers_by_root)
+            locations[name] = SiteLocation(site.report.address, roots, self._access.list_forbidden_roots)
         return locations

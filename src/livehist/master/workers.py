@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import InvalidRequestError, LivehistError
+from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.master.derived.manager import DerivedManager
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import check_format_version, decode, encode
@@ -119,6 +119,15 @@ class WorkerTable:
         if record != self._records.get(name):
             await self._commit_records({name: record})
         return await self._derived.is_drained(name, self._expects_other_nodes(name))
+
+    async def hand_over_files(self, name: str) -> bool:
+        """Drain the derived files of a worker that is stopping. Return whether each has a copy on a node that stays."""
+        if (site := self._find_site(name)) is None:
+            raise UnavailableError(f"worker {name} is not attached")
+        record = replace(_build_record(site, name), is_draining=True, may_return=True)
+        if record != self._records.get(name):
+            await self._commit_records({name: record})
+        return not await self._derived.has_last_copy(name)
 
     def _expects_other_nodes(self, name: str) -> bool:
         """Return whether a node other than `name` is lost, or has been drained for a restart."""

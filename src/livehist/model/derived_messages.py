@@ -23,6 +23,15 @@ class RootServers(Message):
     servers_by_root: dict[str, list[str]]
 
 
+class HandOverFiles(Message):
+    """From the stopping worker `name` to its sub-master, and on to the leader: move its derived files to other nodes.
+
+    Repeated until `DrainProgress.is_drained`, which says that each has a copy on a node that stays.
+    """
+
+    name: str
+
+
 class CopyFile(Message):
     """Fetch `file` from its first replica, which `address` serves, and make it durable. `user` owns it.
 

@@ -1,17 +1,20 @@
 """Storage roots, files and data set manifests."""
 
-from typing import Any, Literal
+from typing import Any, Final, Literal
 
 import xxhash
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livehist.errors import InvalidRequestError
 from livehist.model.html import format_properties
 from livehist.model.urls import strip_credentials
 
 MANIFEST_FORMAT_VERSION = 1
 
 DerivedKind = Literal["snapshot", "friend", "files"]
+Readers = tuple[str, ...] | Literal["all"]
+ALL_USERS: Final = "all"
 
 
 class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -22,6 +25,7 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     behind an XRootD redirector, all of which a glob must reach. `has_only_replicas` declares that a glob needs no file
     of an HTTP root that is neither under another root nor registered. The `sites` of a `LocalCluster` cannot declare
     it, so it is "inferred": a glob is accepted, with a warning, if the root has exactly the other roots' matches.
+    `readers` are the users, besides the administrator, for whom nodes read a URL root with their credentials.
     """
 
     name: str
@@ -29,6 +33,17 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     index_directory: str | None = None
     data_server_count: int | None = None
     has_only_replicas: bool | Literal["inferred"] = False
+    readers: Readers | None = None
+
+    def __post_init__(self) -> None:
+        if self.readers is not None and not is_url(self.location):
+            raise InvalidRequestError(
+                f"storage root {self.name!r} cannot have readers: it is a directory, which any analysis can open"
+            )
+
+    def list_restricted_paths(self) -> list[str]:
+        """Return the paths that executors must not read, because they describe files that not all users may read."""
+        return [] if self.readers in (None, ALL_USERS) else self.list_local_paths()
 
     def list_local_paths(self) -> list[str]:
         return [path for path in (self.location, self.index_directory) if path and not is_url(path)]
@@ -180,6 +195,7 @@ class DatasetInfo(Struct, frozen=True):
     In a query that has `friends=`, `friend_query_ids` are the queries that computed them, and `friend_byte_counts`
     has their sizes by `Origin.key`. `shared_with` is None for a public data set.
     `unhashed_file_count` files are identified only by their stamps until a background scan has hashed them.
+    A listing counts the files of a derived data set that have no reachable copy, and their events, as `unavailable`.
     """
 
     name: str
@@ -195,6 +211,8 @@ class DatasetInfo(Struct, frozen=True):
     unhashed_file_count: int = 0
     shared_with: tuple[str, ...] | None = None
     friend_byte_counts: dict[str, int] = {}
+    unavailable_file_count: int = 0
+    unavailable_event_count: int = 0
 
     def list_producer_ids(self) -> tuple[str, ...]:
         """Return the queries that wrote files of the manifest."""
@@ -202,6 +220,9 @@ class DatasetInfo(Struct, frozen=True):
 
     def _repr_html_(self) -> str:
         sizes = {"Files": self.file_count, "Events": self.event_count, "Bytes": self.byte_count}
+        sizes |= (
+            {"Events without a reachable copy": self.unavailable_event_count} if self.unavailable_file_count else {}
+        )
         return format_properties("Data set", self.name, {"Owner": self.owner, **sizes, "Metadata": self.metadata})
 
 

@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from livehist.model.files import Readers
+
 
 class Member(Struct, frozen=True, omit_defaults=True):
     """A sub-master's `name` is empty. `site` is the member's own, even while it is attached to another site.
@@ -18,3 +20,4 @@ class Member(Struct, frozen=True, omit_defaults=True):
     column_cache_bytes: int = 0
     is_changing_sites: bool = False  # It offers no slots only until it has returned to its own sub-master.
     forbids_ptrace: bool = False  # It cannot give executors a client's hash secret.
+    readers_by_root: dict[str, Readers] = {}  # Of the roots for which its configuration names some.

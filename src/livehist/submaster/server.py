@@ -6,6 +6,8 @@ import logging
 import secrets
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from livehist import metrics
 from livehist.catalog.site_scan import handle_site_request
 from livehist.control.cluster_identity import IdentityFile
@@ -27,7 +29,8 @@ from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
-from livehist.model.derived_messages import LocateRoots, RelayCall
+from livehist.model.derived_messages import HandOverFiles, LocateRoots, RelayCall
+from livehist.model.files import Readers
 from livehist.model.members import Member
 from livehist.model.message import Message
 from livehist.model.node_messages import DeliverPartial, GetArtifacts, PartialSummary, PreloadArtifacts, Receipt
@@ -62,10 +65,12 @@ class SubmasterServer:
         batch_log: BlobStore,
         file_service: FileServer,
         identity_file: IdentityFile | None = None,
+        readers_by_root: dict[str, Readers] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         results: ResultStore | None = None,
     ) -> None:
         member = Member("", site, address, secrets.token_hex(8), roots=tuple(file_service.root_names))
+        member = replace(member, readers_by_root=readers_by_root or {})
         self._machine = SubmasterMachine(member, master_addresses, profile)
         self._profile = profile
         self._is_disk_hung = is_disk_hung
@@ -114,7 +119,7 @@ class SubmasterServer:
                 return Reply(await self._receive_partial(job_id, sender, EncodedPartial(summary, [request.payload])))
             case GetArtifacts(digests):
                 return await self._artifacts.answer_request(digests)
-            case LocateRoots() | RelayCall():
+            case HandOverFiles() | LocateRoots() | RelayCall():
                 servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
                 return await handle_root_request(request.message, self._network, servers, leader_address)
             case DrainNode(name):

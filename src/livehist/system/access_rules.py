@@ -39,6 +39,18 @@ _CREDENTIAL_VARIABLES = (
     "XrdSecsssKT",
     "_CONDOR_CREDS",
 )
+# XRootD's client, or the HTTP backend, presents these to a storage server.
+_STORAGE_VARIABLE_PATTERN = re.compile(
+    r"BEARER_TOKEN(_FILE)?|KRB5CCNAME|X509_USER_(KEY|PROXY)|XrdSec(GSIUSER.*|(?i:sss)KT)"
+)
+_STORAGE_CREDENTIAL_PATHS = (
+    "$XDG_RUNTIME_DIR/bt_u{user_id}",
+    "/tmp/bt_u{user_id}",
+    "/tmp/krb5cc_{user_id}",
+    "/tmp/x509up_u{user_id}",
+    "~/.globus/userkey.pem",
+    "~/.xrd/sss.keytab",
+)
 _KERBEROS_TYPE_PREFIX = re.compile(r"^(FILE|WRFILE|DIR):")
 _OTHER_TYPE_PREFIX = re.compile(r"[A-Z]+:")  # Such as KEYRING: or KCM:, which name no file.
 _DEFAULT_CREDENTIAL_PATHS = (
@@ -126,6 +138,14 @@ def get_user_cache_directory() -> Path:
 def list_credential_paths() -> list[str]:
     """Return where storage clients and uv look for this account's credentials."""
     return sorted({*list_renewed_credential_paths(), *_expand_default_paths()})
+
+
+def find_storage_credential() -> str | None:
+    """Return the name of a variable, or a path, from which a storage client would take this account's credential."""
+    names = [name for name, value in os.environ.items() if _STORAGE_VARIABLE_PATTERN.fullmatch(name) and value]
+    templates = (os.path.expandvars(path.format(user_id=os.geteuid())) for path in _STORAGE_CREDENTIAL_PATHS)
+    credentials = [f"${name}" for name in sorted(names) if os.environ[name] != os.devnull]
+    return next(iter([*credentials, *filter(os.path.exists, map(os.path.expanduser, templates))]), None)
 
 
 def _expand_default_paths() -> list[str]:

@@ -34,6 +34,7 @@ class ForkServer:
 
     def serve_requests(self) -> None:
         """Return when the peer closes `control`. A request is one byte that carries one file descriptor."""
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)  # A batch system signals every process, and the daemon drains.
         while True:
             pid_by_descriptor = {connection.fileno(): pid for pid, connection in self._connection_by_pid.items()}
             poller = select.poll()

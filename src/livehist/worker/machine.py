@@ -104,7 +104,13 @@ class WorkerMachine:
         if self._member.slot_count:
             self._member = replace(self._member, slot_count=0)
             self._publish_member()
-        return self.uplink.is_acknowledged and not (self.uplink.needs_snapshot or self._has_chunks())
+        return self.uplink.is_acknowledged and not (self.uplink.needs_snapshot or self.has_chunks())
+
+    def release_chunks(self, includes_running: bool) -> None:
+        """Give the queued chunks back to the sub-master."""
+        release = self.slots.discard_chunks if includes_running else self.slots.remove_queued_chunks
+        for queue in self._queues.values():
+            self._is_report_due |= release(queue, queue.compute_working_chunks())
 
     def finish_run(self, run: Run, partial: Partial | None, events: JobEvents, now: float) -> None:
         """The sub-master issues the chunks of `run` again that are neither in `partial` nor have failed."""
@@ -134,7 +140,7 @@ class WorkerMachine:
             self._attach_deadline = now + FIRST_ATTACH_TIMEOUT_SECONDS
         elif is_stalled:
             self._attach_deadline = max(self._attach_deadline, now + SILENCE_TIMEOUT_SECONDS)
-        if now >= self._drain_deadline or (self._drain_deadline < math.inf and not self._has_chunks()):
+        if now >= self._drain_deadline or (self._drain_deadline < math.inf and not self.has_chunks()):
             self._attach(0, now)
         elif now >= self._attach_deadline:
             self._attach((self._submaster_index + 1) % len(self._submaster_addresses), now)
@@ -200,7 +206,7 @@ class WorkerMachine:
         backlog = replace(previous.backlog, started_seconds=job_report.backlog.started_seconds)
         return replace(previous, backlog=backlog) == job_report
 
-    def _has_chunks(self) -> bool:
+    def has_chunks(self) -> bool:
         return any(queue.has_chunks for queue in self._queues.values()) or self.outputs.has_chunks()
 
     def _send_probe(self, index: int, now: float) -> None:

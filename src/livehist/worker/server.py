@@ -19,6 +19,7 @@ from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
+from livehist.model.files import Readers
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
 from livehist.model.members import Member
@@ -65,6 +66,7 @@ class WorkerServer:
         column_cache_bytes: int = 0,
         identity_file: IdentityFile | None = None,
         forbids_ptrace: bool = False,
+        readers_by_root: dict[str, Readers] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
         recorder: Recorder | None = None,
@@ -78,6 +80,7 @@ class WorkerServer:
             roots=tuple(file_service.root_names),
             column_cache_bytes=column_cache_bytes,
             forbids_ptrace=forbids_ptrace,
+            readers_by_root=readers_by_root or {},
         )
         self._machine = WorkerMachine(member, submaster_addresses)
         self._name = name
@@ -95,11 +98,25 @@ class WorkerServer:
         self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
         self._run_tasks: dict[Run, asyncio.Task[RunResult]] = {}
         self._unanswered_report: Report | None = None
-        self._ticked_at = 0.0
+        self._ticked_at, self._started_at = 0.0, get_time()
         metrics.SLOTS.set(slot_count)
 
     def get_parent_address(self) -> str:
         return self._machine.uplink.parent_address
+
+    def measure_detached_seconds(self) -> float:
+        """Return for how long the worker has had no lease."""
+        return max(0.0, get_time() - max(self._machine.uplink.lease_deadline, self._started_at))
+
+    def has_chunks(self) -> bool:
+        return self._machine.has_chunks()
+
+    def drain_chunks(self, abandons_runs: bool) -> bool:
+        """Give up the unstarted chunks. Return whether the sub-master has all outputs, and sends no more chunks."""
+        self._machine.release_chunks(abandons_runs)
+        is_drained = self._machine.drain_chunks()
+        self._execute_commands()
+        return is_drained
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)

@@ -63,7 +63,7 @@ def test_paths_are_relative_to_the_file_and_bom_and_crlf_are_accepted(tmp_path):
         ("slot_count", "slots", "unknown field `slots`"),
         ("slot_count = 2", "slot_count = 0", "slot_count"),
         ("slot_count = 2", "slot_count 2", "line 9"),
-        ("# A comment.", "format_version = 2", "format_version is 2"),
+        ("# A comment.", "format_version = 3", "format_version is 3"),
         ('role = "worker"', "", "role"),
         ('"w1"', '"../w1"', "name"),
         ("127.0.0.1:7406", "127.0.0.1", "host:port"),

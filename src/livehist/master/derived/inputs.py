@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -24,6 +24,7 @@ class InputResolver:
     def __init__(self, catalog: Catalog, blobs: ReplicatedBlobStore) -> None:
         self._catalog = catalog
         self._blobs = blobs
+        self.check_access: Callable[[str, list[DatasetInfo]], Awaitable[None]] | None = None  # Takes the user.
         self._open_inputs: dict[object, list[DatasetInfo]] = {}
 
     def list_open_inputs(self) -> list[DatasetInfo]:
@@ -47,6 +48,8 @@ class InputResolver:
         with contextlib.ExitStack() as resources:
             self._open_inputs[resources] = [*datasets, *friend_versions]
             resources.callback(self._open_inputs.pop, resources)
+            if self.check_access is not None:
+                await self.check_access(user, datasets)
             if request.friends or request.entries_digest is not None or request.boundaries_digest is not None:
                 files_by_dataset = await self._select_files(datasets, request, artifacts)
                 friends = [await self._load_friend(*item, stored_datasets) for item in versions_by_friend.items()]

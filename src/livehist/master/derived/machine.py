@@ -121,6 +121,18 @@ class DerivedMachine:
         """Return whether `root` has, or may have, a needed copy of a referenced file."""
         return root in self._failure_counts_by_unswept_root or bool(self._list_dependents(root))
 
+    def has_last_copy(self, root: str) -> bool:
+        """Return whether the draining `root` has, or may have, a referenced file that only draining nodes hold."""
+        dependents = self._list_dependents(root).values()
+        is_dispensable = all(root in files.dispensable_roots for files in dependents)
+        return root in self._failure_counts_by_unswept_root or not is_dispensable
+
+    def find_damaged_files(self, query_id: str) -> QueryFiles | None:
+        """Return the query's state, unless every recorded copy of its files is known to be reachable."""
+        files = self._files_by_query.get(query_id, QueryFiles())
+        is_whole = files.is_audited and not files.missing_copies and files.needed_roots <= self.placement.nodes.keys()
+        return None if is_whole else files
+
     def holds_files(self, root: str) -> bool:
         return any(root in files.held_names_by_root for files in self._files_by_query.values())
 
@@ -165,6 +177,7 @@ class DerivedMachine:
     def set_draining_roots(self, roots: frozenset[str], now: float) -> None:
         diversity, new_roots = self.placement.diversity, roots - self.placement.draining_roots
         for query_id, files in self._files_by_query.items() if new_roots else ():
+            files.dispensable_roots -= new_roots
             if not new_roots.isdisjoint(files.digests_by_root):
                 files.states.intact.clear()
                 self._request_audit(query_id, now)

@@ -10,7 +10,9 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 
-from livehist.errors import InvalidRequestError, LivehistError, ReadError
+from msgspec.structs import replace
+
+from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
 from livehist.master.derived.audit import Copy, Inventory, References
 from livehist.master.derived.machine import (
     Command,
@@ -39,10 +41,10 @@ from livehist.model.derived_messages import (
     RecomputeChunk,
     VerifyStoredFiles,
 )
-from livehist.model.files import FileRecord
+from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.queries import Job
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import TaskSet, get_time, run_all
+from livehist.tasks import TaskSet, get_time, run_all, run_gil_bound
 
 TICK_SECONDS = 0.5
 COPIES_PER_PAIR = 8  # Concurrent ones between two nodes. Each takes several round trips.
@@ -109,6 +111,25 @@ class DerivedManager:
         if isinstance(result := await asyncio.shield(state), str):
             raise InvalidRequestError(result)
         return result
+
+    async def has_last_copy(self, name: str) -> bool:
+        """Return whether a file would be left with no copy if `name` stopped now, along with all draining nodes."""
+        answer: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.tick()
+        self._steps.add_step(lambda _: answer.set_result(self._machine.has_last_copy(DERIVED_ROOT_PREFIX + name)))
+        return await asyncio.shield(answer)
+
+    async def count_unavailable_files(self, info: DatasetInfo) -> DatasetInfo:
+        """Return `info` with the counts of its files that have no reachable copy."""
+        if info.origin is None or (state := self._machine.find_damaged_files(info.origin.query_id)) is None:
+            return info
+        try:
+            records = await self._references.load_manifest_files(info.origin.query_id, info.manifest_blob)
+        except UnavailableError:  # Without its manifest, no file can be read.
+            return replace(info, unavailable_file_count=info.file_count, unavailable_event_count=info.event_count)
+        files = await run_gil_bound(state.list_unavailable_files, list(records.values()), self._stores.list_nodes())
+        event_count = sum(file.entry_count for file in files)
+        return replace(info, unavailable_file_count=len(files), unavailable_event_count=event_count)
 
     def _poll_drain(self, name: str, now: float, expects_nodes: bool = False) -> bool | str:
         """Return whether `name` is drained, or an error message."""

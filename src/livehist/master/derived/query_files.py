@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -38,6 +39,8 @@ class QueryFiles:
     needed_roots: set[str] = field(default_factory=set)
     held_names_by_root: dict[str, str] = field(default_factory=dict)  # One needed file that each root may hold.
     outdated_roots: set[str] = field(default_factory=set)  # Those of the manifests that are being replaced.
+    dispensable_roots: set[str] = field(default_factory=set)  # Draining ones whose files have a copy that stays.
+    missing_copies: set[tuple[str, str]] = field(default_factory=set)  # Each (root, name) is absent or corrupt.
     unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
     has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
@@ -59,6 +62,17 @@ class QueryFiles:
     @property
     def next_audit_at(self) -> float:
         return self.audit_started_at + self.audit_interval
+
+    def list_unavailable_files(self, files: list[FileRecord], attached_roots: Container[str]) -> list[FileRecord]:
+        """Return those of the query's `files` of which no attached node has an intact copy."""
+        return [
+            file
+            for file in files
+            if not any(
+                root in attached_roots and (root, file.name) not in self.missing_copies
+                for root in self.moved.get(file.name, file.replicas)
+            )
+        ]
 
     def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: CopyPlacement) -> None:
         """`error` is empty afterwards unless the audit must be repeated."""
@@ -100,6 +114,15 @@ class QueryFiles:
         for file in audit.list_stranded_files(self.moved, placement.draining_roots):
             copies.update((root, file.name) for root in file.replicas)
         self.held_names_by_root = {root: name for root, name in copies if name in audit.names_by_root.get(root, {name})}
+        self.missing_copies = {
+            (root, name)
+            for root, name in copies
+            if root in audit.names_by_root and root not in audit.list_holders(name)
+        }
+        self.dispensable_roots = set(placement.draining_roots)
+        for file in audit.files if placement.draining_roots else ():
+            if placement.draining_roots.issuperset(holders := audit.list_holders(file.name)):
+                self.dispensable_roots.difference_update(holders)
         self.unsaved_roots = self._find_unsaved_roots(audit)
         self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
         for root, names in audit.names_by_root.items():
