@@ -36,7 +36,7 @@ from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
 from livehist.client.query_inputs import DatasetNames, ResolvedFiles, parse_inputs
 from livehist.client.settings import ClientSettings, resolve_settings
-from livehist.client.sources import describe_source
+from livehist.client.sources import describe_source, identify_submitter
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
@@ -124,6 +124,7 @@ class Client:
 
     def __init__(self, settings: ClientSettings, reconnect_timeout: float = DEFAULT_RECONNECT_TIMEOUT) -> None:
         self.url = settings.url
+        self.has_temporary_cluster = False  # The cluster and its queries end with this process.
         self._close_callbacks = contextlib.ExitStack()
         self._connection = LeaderConnection(settings, reconnect_timeout)
         self._plans = PlanCache(self._connection)
@@ -306,7 +307,7 @@ class Client:
         code, artifacts = build_bundle(analysis, files, modules, environment)
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
-        request.source = describe_source(analysis, code)
+        request.source, request.submitter = describe_source(analysis, code), identify_submitter()
         request.requirements = load_requirements(requirements)
         request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)

@@ -1,18 +1,22 @@
-"""A line that tells an analysis from others of the same name, for lists of queries."""
+"""What tells a query from others of the same name: the source of its analysis, and its submitter."""
 
 import dataclasses
 import functools
 import inspect
 import os
 import reprlib
+import secrets
+import sys
 import textwrap
 from typing import Any
 
 import xxhash
 
-from livehist.model.queries import Code
+from livehist.model.queries import Code, Submitter
 
 MAX_DESCRIPTION_LENGTH = 200
+
+_PROCESS_TOKEN = secrets.token_hex(8)
 
 
 def _list_parts(analysis: Any) -> list[str]:
@@ -40,3 +44,16 @@ def describe_source(analysis: Any, code: Code) -> str:
     """Return a short hash of `code`, where `analysis` is defined, and its scalar parameters."""
     version = xxhash.xxh32_hexdigest("".join(code.digests).encode())[:6]
     return textwrap.shorten(", ".join([f"code {version}", *_list_parts(analysis)]), MAX_DESCRIPTION_LENGTH)
+
+
+def identify_submitter() -> Submitter:
+    """An interactive prompt has no identity, and neither has a cell whose front end sends no cell ID."""
+    program: object = None
+    run: object = None
+    if shell := "IPython" in sys.modules and sys.modules["IPython"].get_ipython():
+        request = shell.get_parent() if hasattr(shell, "get_parent") else {}
+        program, run = request.get("metadata", {}).get("cellId"), request.get("header", {}).get("msg_id")
+    elif hasattr(sys.modules["__main__"], "__file__") and not sys.flags.interactive:
+        program = os.getcwd(), sys.argv
+    keys = (ascii(key).encode() for key in (program, (_PROCESS_TOKEN, run)))
+    return Submitter(*map(xxhash.xxh64_hexdigest, keys)) if program else Submitter()

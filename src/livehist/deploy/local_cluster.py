@@ -85,7 +85,7 @@ class LocalCluster:
             wan_mbit_s = DEFAULT_WAN_MBIT_S if len(sites) > 1 else 0
         self._slots_per_worker = slots_per_worker
         self._node_settings = node_settings or {}
-        self._is_closed = False
+        self._is_closed, self._is_temporary = False, state_directory is None
         with contextlib.ExitStack() as resources:
             self._open_resources(state_directory, tls, resources)
             self.execution_log_directory = self.state_directory / "execution_logs" if execution_log else None
@@ -137,7 +137,9 @@ class LocalCluster:
         if user != ADMIN_USER:
             with closing(connect(self.url, token, self.ca_file)) as admin_client:
                 token = admin_client.create_token(user)
-        return self._resources.enter_context(closing(connect(self.url, token, self.ca_file)))
+        client = self._resources.enter_context(closing(connect(self.url, token, self.ca_file)))
+        client.has_temporary_cluster = self._is_temporary
+        return client
 
     def kill_node(self, name: str) -> None:
         """Send SIGKILL to the node, and return once it and its child processes are gone."""

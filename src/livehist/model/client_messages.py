@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from livehist.errors import LivehistError
 from livehist.model.files import DatasetInfo, FileListVersion, FilePattern
 from livehist.model.message import Message
-from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions
+from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions, Submitter
 
 
 class Mutation(Message, kw_only=True):
@@ -159,6 +159,7 @@ class Submit(Mutation):
     manifest_by_dataset: dict[str, str] = {}
     boundaries_digest: str | None = None
     skipped_files: list[str] = []
+    submitter: Submitter = Submitter()
 
 
 class MissingArtifacts(Message):

@@ -159,6 +159,13 @@ class LogRecord(Struct, frozen=True):
     text: str
 
 
+class Submitter(Struct, frozen=True, array_like=True):
+    """Hashes of the notebook cell or command line that has submitted a query, if known, and of that run of it."""
+
+    program: Annotated[str, Meta(max_length=16)] = ""
+    run: Annotated[str, Meta(max_length=16)] = ""
+
+
 class QueryInfo(Struct, frozen=True):
     """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit.
 
@@ -187,6 +194,7 @@ class QueryInfo(Struct, frozen=True):
     derived_byte_count: int = 0
     requirements: Lock = ()
     skipped_files: list[str] = []  # Why each input was left out before the submission, as by `skipbadfiles`.
+    submitter: Submitter = Submitter()
 
     @property
     def sort_key(self) -> tuple[float, str]:

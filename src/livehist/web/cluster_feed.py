@@ -6,10 +6,11 @@ from livehist.client.client import Client
 from livehist.model.client_messages import Queries
 from livehist.model.queries import QueryInfo
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
-from livehist.web.protocol import Command, Publish, Search
+from livehist.web.protocol import Command, ListMore, Publish, Search
 from livehist.web.summaries import compute_queue_positions, summarize_query
 
-SEARCH_INTERVAL_SECONDS = 10.0  # A search can read the whole archive.
+SEARCH_INTERVAL_SECONDS = 10.0  # A search or a long listing can read the whole archive.
+INITIAL_QUERY_COUNT = 100
 
 
 class ClusterFeed(Feed):
@@ -17,31 +18,34 @@ class ClusterFeed(Feed):
         super().__init__(publish)
         self._client = client
         self._search = ""
-        self._listing_cache: TTLCache[tuple[str, frozenset[str], frozenset[tuple[str, int]]], Queries] = TTLCache(
-            1, SEARCH_INTERVAL_SECONDS
-        )
+        self._limit = INITIAL_QUERY_COUNT
+        self._listing_cache: TTLCache[object, Queries] = TTLCache(1, SEARCH_INTERVAL_SECONDS)
 
     def _dispatch_command(self, command: Command) -> None:
         if isinstance(command, Search):
             self._search = command.text.strip()
+        elif isinstance(command, ListMore):
+            self._limit *= 2
         else:
             super()._dispatch_command(command)
 
-    def _search_queries(self, search: str, active_infos: list[QueryInfo], recent_infos: list[QueryInfo]) -> Queries:
+    def _search_queries(
+        self, search: str, limit: int, active_infos: list[QueryInfo], recent_infos: list[QueryInfo]
+    ) -> Queries:
         """Reuse the last listing until a query that `search` matches starts, is resumed or ends."""
         ended_infos = (info for info in recent_infos if info.status.is_final and info.matches_search(search))
         active_ids = frozenset(info.id for info in active_infos if info.matches_search(search))
-        key = search, active_ids, frozenset((info.id, info.sequence) for info in ended_infos)
+        key = search, limit, active_ids, frozenset((info.id, info.sequence) for info in ended_infos)
         listing = self._listing_cache.get(key)
         if listing is None or any(not info.status.is_final and info.id not in active_ids for info in listing.queries):
-            listing = self._listing_cache[key] = self._client.fetch_query_listing(search=search)
+            listing = self._listing_cache[key] = self._client.fetch_query_listing(limit + 1, search)
         return listing
 
     def _poll_cluster(self) -> None:
-        status, search = self._client.get_cluster_status(), self._search
-        listing = self._client.fetch_query_listing()
-        if search:
-            listing = self._search_queries(search, status.queries, listing.queries)
+        status, search, limit = self._client.get_cluster_status(), self._search, self._limit
+        listing = self._client.fetch_query_listing(INITIAL_QUERY_COUNT + 1)
+        if search or limit > INITIAL_QUERY_COUNT:
+            listing = self._search_queries(search, limit, status.queries, listing.queries)
         active_ids = {info.id for info in status.queries}
         positions = compute_queue_positions(status)
         workers = [
@@ -63,8 +67,11 @@ class ClusterFeed(Feed):
                 summarize_query(info, positions.get(info.id)) for info in status.queries if info.matches_search(search)
             ],
             "ended_queries": [
-                summarize_query(info) for info in listing.queries if info.status.is_final and info.id not in active_ids
+                summarize_query(info)
+                for info in listing.queries[:limit]
+                if info.status.is_final and info.id not in active_ids
             ],
+            "has_more": len(listing.queries) > limit,
             "unreadable_count": listing.unreadable_count,
         }
         self._publish_message("cluster", message)

@@ -56,6 +56,10 @@ class Search(Struct, tag="search"):
     text: str
 
 
+class ListMore(Struct, tag="list_more"):
+    """Double the length of the page's list of queries."""
+
+
 class Control(Struct, tag="control"):
     action: Literal["stop", "cancel", "stop_superseded"]
 
@@ -70,7 +74,7 @@ class ExportPdf(Struct, tag="export_pdf"):
     scene: Scene
 
 
-Command = Subscribe | Search | Control | GetRanges | ExportPdf
+Command = Subscribe | Search | ListMore | Control | GetRanges | ExportPdf
 _COMMAND_DECODER: msgspec.json.Decoder[Command] = msgspec.json.Decoder(Command)
 
 

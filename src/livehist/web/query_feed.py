@@ -11,7 +11,17 @@ from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS
 from livehist.web.pdf_file import encode_pdf
 from livehist.web.plots import Plot
-from livehist.web.protocol import Command, Control, ExportPdf, GetRanges, Publish, Subscribe, Topic, encode_message
+from livehist.web.protocol import (
+    Command,
+    Control,
+    ExportPdf,
+    GetRanges,
+    ListMore,
+    Publish,
+    Subscribe,
+    Topic,
+    encode_message,
+)
 from livehist.web.summaries import (
     build_ranges_document,
     compute_queue_positions,
@@ -21,7 +31,7 @@ from livehist.web.summaries import (
 )
 from livehist.web.view_feed import ViewFeed
 
-MAX_COMPARABLE_QUERY_COUNT = 30
+INITIAL_COMPARABLE_QUERY_COUNT = 30
 
 
 class QueryFeed(ViewFeed):
@@ -41,6 +51,7 @@ class QueryFeed(ViewFeed):
         self._superseded_ids: list[str] | None = None
         self._may_control = False
         self._diagnosed_at = 0.0
+        self._comparable_count = INITIAL_COMPARABLE_QUERY_COUNT
 
     def start(self) -> None:
         super().start()
@@ -70,6 +81,9 @@ class QueryFeed(ViewFeed):
                 self.set_overlay(command.overlay_id)
                 for feed in filter(None, [self, self._overlay_feed]):
                     feed.update_subscription(command)
+            case ListMore():
+                self._comparable_count *= 2
+                self._run_in_background("query listing", self._publish_queries, retry=True)
             case Control("stop_superseded"):
                 self._run_in_background("stop of earlier runs", self._stop_superseded_queries)
             case Control(action):
@@ -95,16 +109,24 @@ class QueryFeed(ViewFeed):
             message = json.loads(text)
             self._set_error("overlay", message and f"Earlier query: {message}")
 
+    def _list_superseded_ids(self) -> list[str]:
+        """A run that the page compares with is still in use."""
+        overlay_feed = self._overlay_feed
+        return [item for item in self._superseded_ids or () if not overlay_feed or item != overlay_feed.query_id]
+
     def _stop_superseded_queries(self) -> None:
-        for query_id in self._superseded_ids or ():
+        for query_id in self._list_superseded_ids():
             self._client.get_query(query_id).stop()
 
     def _publish_queries(self) -> None:
-        infos = self._client.fetch_query_listing(MAX_COMPARABLE_QUERY_COUNT).queries
-        infos = [
-            info for info in infos if info.id != self.query_id and info.status not in (Status.CANCELLED, Status.FAILED)
+        limit = self._comparable_count
+        infos = self._client.fetch_query_listing(limit + 1).queries
+        summaries = [
+            summarize_query(info)
+            for info in infos[:limit]
+            if info.id != self.query_id and info.status not in (Status.CANCELLED, Status.FAILED)
         ]
-        self._publish_message("queries", list(map(summarize_query, infos)))
+        self._publish_message("queries", {"queries": summaries, "has_more": len(infos) > limit})
 
     def _publish_diagnostics(self, view: View) -> None:
         queue_position = None
@@ -113,9 +135,13 @@ class QueryFeed(ViewFeed):
             self._may_control = status.caller in (view.info.user, ADMIN_USER)
             self._superseded_ids = list_superseded_ids(view.info, status) if self._may_control else []
             queue_position = compute_queue_positions(status).get(self.query_id)
-        unreadable = summarize_ranges(self._get_query().list_unreadable_ranges())
-        message = {"queue_position": queue_position, "superseded_ids": self._superseded_ids, "unreadable": unreadable}
-        self._publish_message("diagnostics", message | {"may_control": self._may_control})
+        message = {
+            "queue_position": queue_position,
+            "superseded_ids": self._list_superseded_ids(),
+            "unreadable": summarize_ranges(self._get_query().list_unreadable_ranges()),
+            "may_control": self._may_control,
+        }
+        self._publish_message("diagnostics", message)
 
     def _publish_download(self, command: GetRanges | ExportPdf) -> None:
         if isinstance(command, ExportPdf):

@@ -58,14 +58,13 @@ def summarize_ranges(ranges: list[MissingRange]) -> dict[str, Any]:
 
 
 def list_superseded_ids(info: QueryInfo, status: ClusterStatus) -> list[str]:
-    """Return the active queries that precede `info` and have its user, name and data sets."""
+    """Return the active queries with the name and data sets of `info` from earlier runs of its cell or command."""
 
     def get_key(query: QueryInfo) -> tuple[str, ...]:
-        return query.user, query.name, *sorted(dataset.name for dataset in query.datasets)
+        return query.user, query.submitter.program, query.name, *sorted(dataset.name for dataset in query.datasets)
 
-    return [
-        item.id for item in status.queries if get_key(item) == get_key(info) and item.submitted_at < info.submitted_at
-    ]
+    earlier = (item for item in status.queries if item.submitted_at < info.submitted_at and item.submitter.program)
+    return [item.id for item in earlier if get_key(item) == get_key(info) and item.submitter.run != info.submitter.run]
 
 
 def summarize_view(view: View, events_per_second: float | None) -> dict[str, Any]:

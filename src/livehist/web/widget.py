@@ -4,6 +4,7 @@ import base64
 import html
 import json
 import threading
+import time
 import urllib.parse
 from typing import Any
 from weakref import WeakValueDictionary
@@ -20,7 +21,8 @@ from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
 from livehist.web.static_image import describe_view, encode_image
 
-LIVE_IMAGE_INTERVAL_SECONDS = 15.0
+MIN_IMAGE_INTERVAL_SECONDS = 1.0
+IMAGE_INTERVAL_FACTOR = 5  # The pause after an image, in multiples of the time that it took to draw.
 
 _feeds_by_widget_id: WeakValueDictionary[str, QueryFeed] = WeakValueDictionary()
 
@@ -31,6 +33,15 @@ def _forward_command(message: dict[str, Any]) -> None:
         feed.handle_command(data["text"])
 
 
+def _explain_reattachment(query: Query) -> str:
+    if query.client.has_temporary_cluster:
+        return (
+            "If the kernel has ended, so has its LocalCluster, with this query: submit it again. "
+            "A LocalCluster with a state_directory keeps its queries."
+        )
+    return f'To attach again: livehist.show(client.get_query("{query.id}"))'
+
+
 class QueryWidget(anywidget.AnyWidget):
     """The traits that are named after topics retain their latest JSON message, for displays that are rendered later.
 
@@ -39,7 +50,7 @@ class QueryWidget(anywidget.AnyWidget):
 
     _esm = bundle_script("widget_entry.js")
     _css = read_asset("style.css")
-    query_id = traitlets.Unicode().tag(sync=True)
+    reattachment_hint = traitlets.Unicode().tag(sync=True)
     widget_id = traitlets.Unicode().tag(sync=True)
     settings = traitlets.Unicode().tag(sync=True)
     catalog = traitlets.Unicode('{"plots": [], "note": ""}').tag(sync=True)
@@ -47,7 +58,7 @@ class QueryWidget(anywidget.AnyWidget):
     overlay = traitlets.Unicode().tag(sync=True)
     queries = traitlets.Unicode().tag(sync=True)
     diagnostics = traitlets.Unicode().tag(sync=True)
-    final_image = traitlets.Dict().tag(sync=True)
+    image = traitlets.Dict().tag(sync=True)
     error = traitlets.Unicode().tag(sync=True)
 
     def __init__(self, query: Query, compare: Query | None) -> None:
@@ -62,7 +73,7 @@ class QueryWidget(anywidget.AnyWidget):
         self._is_live = True
         self._shell = get_ipython()
         settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
-        super().__init__(widget_id=widget_id, query_id=query.id, settings=settings)
+        super().__init__(widget_id=widget_id, reattachment_hint=_explain_reattachment(query), settings=settings)
         self.on_msg(lambda widget, text, buffers: self._feed.handle_command(text))
         _feeds_by_widget_id[widget_id] = self._feed
         comm.get_comm_manager().register_target("livehist", lambda opened, _: opened.on_msg(_forward_command))
@@ -117,8 +128,10 @@ class QueryWidget(anywidget.AnyWidget):
 
     def _update_images(self) -> None:
         while self._is_live:
+            started_at = time.monotonic()
             self._update_image()
-            self._image_requested.wait(LIVE_IMAGE_INTERVAL_SECONDS)
+            pause_seconds = IMAGE_INTERVAL_FACTOR * (time.monotonic() - started_at)
+            self._image_requested.wait(max(MIN_IMAGE_INTERVAL_SECONDS, pause_seconds))
             self._image_requested.clear()
 
     def _decode_settings(self) -> Any:
@@ -136,7 +149,7 @@ class QueryWidget(anywidget.AnyWidget):
             markup = f'<img class="{self.widget_id}" alt="{html.escape(text)}" src="{source}">'
             self._image_key, self._image_bundle = key, {"text/html": markup, "image/png": png, "text/plain": text}
             self._image_output.update(self._image_bundle, raw=True)
-            self.final_image = self._image_bundle if view["summary"]["is_final"] else {}
+            self.image = self._image_bundle
 
 
 def show(query: Query, compare: Query | None = None) -> QueryWidget:

@@ -86,19 +86,40 @@ def test_widget_is_live_and_stops_the_query_while_a_cell_runs(slow_query, open_n
     expect(page.locator("img[class^=livehist]")).to_be_hidden()
 
 
-def test_widget_offers_to_stop_earlier_runs_and_reports_a_kernel_restart(client, slow_query, open_notebook, page):
-    open_notebook(
-        "livehist.show(client.submit(fill_histograms, {'dy': {'delay_seconds': 1}}, chunk_size=2, name='slow'))"
-    )
-    expect(page.get_by_text("Earlier runs of this analysis")).to_contain_text(slow_query.id)
+def rerun_cell(page, index):
+    page.evaluate("(index) => { jupyterapp.shell.currentWidget.content.activeCellIndex = index; }", index)
+    run_command(page, "notebook:run-cell")
+
+
+def test_widget_stops_only_earlier_runs_of_its_cell_and_reports_a_kernel_restart(client, open_notebook, page):
+    submission = "client.submit(fill_histograms, {'dy': {'delay_seconds': 1}}, chunk_size=2, name='slow')"
+    open_notebook(f"runs = [{submission}]", f"runs.append({submission})\nlivehist.show(runs[-1], runs[1])")
+    for _ in range(2):
+        expect(page.locator(".lh-badge")).to_have_text("queued")
+        earlier_id = client.list_queries()[0].id
+        rerun_cell(page, 2)
+        expect(page.locator(".lh-title")).to_have_text(re.compile(f"queued(?!{earlier_id})"))
+    query, superseded, compared, other = (client.get_query(info.id) for info in client.list_queries(4))
+    expect(page.get_by_text("Earlier runs of this analysis")).to_contain_text(f"slots: {superseded.id}. ")
     page.get_by_role("button", name="Stop earlier runs").click()
-    assert slow_query.result(timeout=60).status == "stopped"
+    assert superseded.result(timeout=60).status == "stopped"
+    assert [other.get_info().status, compared.get_info().status] == ["running", "queued"]
+    compared.cancel(), other.cancel()
     expect(page.locator(".lh-badge")).to_have_text("running")
     page.evaluate("() => jupyterapp.shell.currentWidget.sessionContext.restartKernel()")
-    query = client.get_query(client.list_queries()[0].id)
     expect(page.get_by_text("No kernel updates this view")).to_contain_text(query.id)
     expect(page.get_by_role("button", name="Stop", exact=True)).to_be_hidden()
     query.cancel()
+
+
+def test_widget_reports_that_a_temporary_cluster_ends_with_its_kernel(client, roots, open_notebook, page):
+    open_notebook(
+        f"client = livehist.LocalCluster({{'cern': {str(roots['cern'])!r}}}, workers_per_site=1).connect()\n"
+        "livehist.show(client.submit(fill_histograms, 'dy/*.root'))"
+    )
+    expect(page.locator(".lh-badge")).to_have_text("complete")
+    page.evaluate("() => jupyterapp.shell.currentWidget.sessionContext.restartKernel()")
+    expect(page.get_by_text("No kernel updates this view")).to_contain_text("so has its LocalCluster")
 
 
 def test_query_display_has_the_current_status(client, slow_query):
@@ -106,7 +127,7 @@ def test_query_display_has_the_current_status(client, slow_query):
     assert "stopped" in slow_query._repr_html_()
 
 
-def test_notebook_stores_the_final_image_after_a_reload(slow_query, open_notebook, page, tmp_path):
+def test_notebook_stores_live_and_final_images_after_a_reload(slow_query, open_notebook, page, tmp_path):
     def save_notebook(expected_text):
         is_stored = "(text) => JSON.stringify(jupyterapp.shell.currentWidget.model.toJSON()).includes(text)"
         page.wait_for_function(is_stored, arg=expected_text, timeout=60_000)
@@ -117,6 +138,11 @@ def test_notebook_stores_the_final_image_after_a_reload(slow_query, open_noteboo
     save_notebook("running: ")
     page.reload()
     expect(page.locator(".lh-badge")).to_have_text("running")
+    event_count, image = slow_query.get_info().event_count, page.locator("img[class^=livehist]")
+    while int(re.search(r"([\d,]+) of", text := image.get_attribute("alt"))[1].replace(",", "")) <= event_count:
+        expect(image).not_to_have_attribute("alt", text)
+    saved_text = save_notebook("running: ")["text/plain"]
+    assert int(re.search(r"([\d,]+) of", saved_text)[1].replace(",", "")) > event_count
     slow_query.stop()
     assert f"stopped: {slow_query.result().event_count:,} of" in save_notebook("stopped: ")["text/plain"]
 
@@ -142,7 +168,6 @@ def test_stored_image_follows_the_log_toggle_and_reruns_print_nothing(client, op
     expect(image).not_to_have_attribute("src", linear_source)
     for _ in range(5):
         query_id = client.list_queries()[0].id
-        page.evaluate("() => { jupyterapp.shell.currentWidget.content.activeCellIndex = 1; }")
-        run_command(page, "notebook:run-cell")
+        rerun_cell(page, 1)
         expect(title).to_have_text(re.compile(f"complete(?!{query_id})"))
         assert "Task was destroyed" not in page.locator(".jp-Notebook").text_content()

@@ -242,10 +242,19 @@ def test_reader_of_a_shared_query_has_no_controls_and_lists_it_after_its_end(clu
         expect(get_card(page, "Your recent queries")).to_contain_text(slow_query.id)
 
 
-def test_filter_finds_a_query_beyond_the_newest_100(client, server, page):
-    for name in ["oldest", *["newer"] * 100]:
-        client.submit(raise_markup_error, "dy", name=name).cancel()
+def test_lists_and_the_filter_reach_a_query_beyond_the_newest_100(client, server, page):
+    client.submit(fill_histograms, "dy", name="oldest").result()
+    for _ in range(100):
+        (query := client.submit(raise_markup_error, "dy", name="newer")).cancel()
+    page.goto(server.get_url(query.id))
+    for _ in range(2):
+        expect(page.get_by_label("compare with")).not_to_contain_text("oldest")
+        page.get_by_role("button", name="List older queries").click()
+    expect(page.get_by_label("compare with")).to_contain_text("oldest")
     page.goto(server.get_url())
     expect(page.locator("td a")).to_have_text(["newer"] * 100)
+    page.get_by_role("button", name="Show older queries").click()
+    expect(page.locator("td a").nth(100)).to_have_text("oldest")
+    expect(page.get_by_role("button", name="Show older queries")).to_be_hidden()
     page.get_by_label("Filter queries").fill("OLDEST dy")
     expect(page.locator("td a")).to_have_text(["oldest"])

@@ -384,6 +384,7 @@ class QueryTable:
             plan.total_event_count,
             Status.QUEUED,
             source=request.source,
+            submitter=request.submitter,
             skipped_files=[
                 text[:MAX_SKIPPED_FILE_LENGTH] for text in request.skipped_files[: MAX_REPORTED_PROBLEMS + 1]
             ],

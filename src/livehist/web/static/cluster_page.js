@@ -74,8 +74,10 @@ export class ClusterPage {
   #leader = createElement("small");
   #contents = createElement("div.lh-notices");
   #messageByTopic = { error: "", heartbeat: "" };
+  #send;
 
   constructor(root, send, settings) {
+    this.#send = send;
     settings.onChange = () => send({ type: "search", text: settings.values.search ?? "" });
     settings.onChange();
     const title = [createElement("h1", {}, "Cluster"), this.#leader, createSearchInput("Filter queries", settings)];
@@ -95,10 +97,12 @@ export class ClusterPage {
     if (cluster) {
       const lostCount = cluster.workers.filter((worker) => !worker.is_reachable).length;
       const unreadableText = `Up to ${formatCount(cluster.unreadable_count)} archived queries are unreadable and not listed.`;
+      const onclick = () => this.#send({ type: "list_more" });
+      const moreButton = createElement("button", { onclick, hidden: !cluster.has_more }, "Show older queries");
       const tableByTitle = {
         Sites: buildSiteStatusTable(cluster.sites, !outage),
         "Running and queued queries": buildQueryTable(cluster.active_queries),
-        "Your recent queries": buildQueryTable(cluster.ended_queries),
+        "Your recent queries": [buildQueryTable(cluster.ended_queries), moreButton],
         Workers: buildWorkerTable(cluster.workers, !outage),
       };
       this.#leader.textContent = `leader ${cluster.leader} · term ${cluster.term}`;

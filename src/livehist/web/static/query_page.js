@@ -132,13 +132,17 @@ export class QueryPage {
     this.#grid.setView(view);
   }
 
-  #renderComparison(queries) {
+  #renderComparison({ queries, has_more: hasMore }) {
     const { compare } = this.#settings.values;
     const describe = (query) => [query.name, query.source, formatTime(query.submitted_at), query.id].filter(Boolean);
     const options = [[null, "none"], ...queries.map((query) => [query.id, describe(query).join(" · ")])];
     if (compare && !queries.some((query) => query.id === compare)) options.push([compare, compare]);
     const onChange = (id) => this.#settings.update({ compare: id ?? undefined });
-    this.#comparison.replaceChildren(createSelect("compare with", options, compare ?? null, onChange));
+    const onclick = () => this.#send({ type: "list_more" });
+    this.#comparison.replaceChildren(
+      createSelect("compare with", options, compare ?? null, onChange),
+      createElement("button", { onclick, hidden: !hasMore }, "List older queries"),
+    );
   }
 
   #renderSummary() {

@@ -29,8 +29,8 @@ function sendCommand(model, text) {
 }
 
 /** After a reload, JupyterLab ignores the kernel's updates of a display, so this replaces the image in the document. */
-function storeFinalImage(model) {
-  const data = model.get("final_image");
+function storeImage(model) {
+  const data = model.get("image");
   if (!data["text/html"]) return;
   for (const { outputs } of model.widget_manager?.context?.model.cells ?? []) {
     for (let index = 0; index < (outputs?.length ?? 0); index++) {
@@ -42,8 +42,8 @@ function storeFinalImage(model) {
 }
 
 function initialize({ model }) {
-  model.on("change:final_image", () => storeFinalImage(model));
-  storeFinalImage(model);
+  model.on("change:image", () => storeImage(model));
+  storeImage(model);
 }
 
 function render({ model, el: root }) {
@@ -57,7 +57,7 @@ function render({ model, el: root }) {
     model.on(`change:${topic}`, deliverMessage);
     deliverMessage();
   }
-  const outage = `No kernel updates this view. To attach again: livehist.show(client.get_query("${model.get("query_id")}"))`;
+  const outage = `No kernel updates this view. ${model.get("reattachment_hint")}`;
   const startTimer = () => setTimeout(() => page.receive("heartbeat", outage), HEARTBEAT_TIMEOUT_MS);
   let timer = startTimer();
   model.on("msg:custom", ({ topic, message }) => {
