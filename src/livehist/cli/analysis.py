@@ -7,7 +7,7 @@ import sys
 import traceback
 from pathlib import Path
 from types import ModuleType
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 from typer import Argument, Option
 
@@ -113,6 +113,9 @@ def run_analysis(
         str | None, Option(help="A relative path. The files that the analysis writes there become a data set.")
     ] = None,
     empty_files: Annotated[bool, Option("--empty-files", help="Also call it for files without events.")] = False,
+    on_error: Annotated[
+        Literal["fail", "skip"], Option(help="With skip, a chunk that raises an exception is listed as missing.")
+    ] = "fail",
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,
@@ -142,6 +145,7 @@ def run_analysis(
         friends=friends or (),
         output_directory=output_directory,
         empty_files=empty_files,
+        on_error=on_error,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from livehist.cli import admin, analysis, datasets, demo, queries
+from livehist.cli import admin, analysis, datasets, demo, diagnostics, queries
 from livehist.cli.cluster import cluster_app, run_master, run_submaster, run_worker
 from livehist.cli.terminal import print_error, print_line
 from livehist.errors import IncompleteResultError, LivehistError, QueryCancelledError
@@ -26,6 +26,9 @@ app.command("run", rich_help_panel="Analysis")(analysis.run_analysis)
 app.command("draw", rich_help_panel="Analysis")(analysis.draw_expression)
 app.command("web", rich_help_panel="Analysis")(queries.serve_web)
 app.add_typer(datasets.dataset_app, name="dataset", rich_help_panel="Analysis")
+queries.query_app.command("failures")(diagnostics.list_failures)
+queries.query_app.command("debug")(diagnostics.debug_failure)
+queries.query_app.command("profile")(diagnostics.print_profile)
 app.add_typer(queries.query_app, name="query", rich_help_panel="Analysis")
 cluster_app.command("drain")(admin.drain_node)
 cluster_app.command("usage")(admin.show_usage)

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.downloads import download_files
+from livehist.client.failures import Failure
 from livehist.client.plans import PlanCache
 from livehist.errors import (
     IncompleteResultError,
@@ -24,6 +25,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import (
     ControlQuery,
     DeleteQuery,
+    GetDiagnostics,
     GetLogs,
     GetUnreadableChunks,
     GetView,
@@ -31,6 +33,7 @@ from livehist.model.client_messages import (
     Logs,
     OutputSelection,
     Queries,
+    QueryDiagnostics,
     ShareQuery,
     UnreadableChunks,
     ViewHeader,
@@ -40,6 +43,7 @@ from livehist.model.codec import decode
 from livehist.model.derived_messages import ListQueryFiles
 from livehist.model.files import FileRecord
 from livehist.model.html import format_properties
+from livehist.model.profiles import Profile
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.time_breakdown import GetTimeBreakdown, TimeBreakdown, TimeBreakdownReply
 from livehist.model.view import MissingRange, View, list_missing_ranges
@@ -182,6 +186,16 @@ class Query:
     def get_time_breakdown(self) -> TimeBreakdown:
         """Return the workers' phases, what their time went to, and the last ones with the cause. Print it."""
         return self._connection.call(GetTimeBreakdown(self.id)).get_message(TimeBreakdownReply).breakdown
+
+    def get_profile(self) -> Profile:
+        """Return the costliest functions, lines and branches over all workers, as of the runs that have ended."""
+        return self._connection.call(GetDiagnostics(self.id)).get_message(QueryDiagnostics).profile
+
+    def list_failures(self) -> list[Failure]:
+        """Return the analysis's exceptions since the last `resume`, grouped by traceback, the most frequent first."""
+        groups = self._connection.call(GetDiagnostics(self.id)).get_message(QueryDiagnostics).failures
+        plan = self._load_plan(self.get_info()).result()
+        return [Failure(self._connection, self.id, plan, group) for group in groups]
 
     def list_files(self) -> dict[str, list[FileRecord]]:
         """Return the files of each data set, as of the submission."""

@@ -12,9 +12,11 @@ from coffea.nanoevents.util import key_to_tuple
 from coffea.processor import ProcessorABC
 
 from livehist.coffea.accumulators import mark_coffea_merges
+from livehist.coffea.errors import ExceptionClasses, is_caused_by
 from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
 from livehist.events.lazy_events import get_chunk_columns
+from livehist.model.failures import SkippedChunkError
 from livehist.model.files import FileRecord
 
 RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
@@ -95,9 +97,11 @@ class ProcessorAnalysis:
     """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it.
 
     With `lists_columns`, it returns {"output": the processor's output, "columns": coffea's names of the buffers read}.
+    A chunk that raises one of `skipped_classes` is listed as missing.
     """
 
     _marks_booleans = True
+    _skipped_classes: ExceptionClasses = ()
 
     def __init__(
         self,
@@ -107,6 +111,7 @@ class ProcessorAnalysis:
         *,
         lists_columns: bool = False,
         iteritems_options: Mapping[str, Any] | None = None,
+        skipped_classes: ExceptionClasses = (),
     ) -> None:
         if isinstance(processor, type) or not callable(_get_process_function(processor)):
             raise InvalidRequestError(f"expected a processor instance or a function, not {processor!r}")
@@ -118,6 +123,7 @@ class ProcessorAnalysis:
         self._schema_settings = _SchemaSettings(schema)
         self._entries = entries or {}
         self._lists_columns = lists_columns
+        self._skipped_classes = skipped_classes
 
     def __call__(self, events: Any) -> Any:
         if (columns := get_chunk_columns(events)) is None:
@@ -127,8 +133,15 @@ class ProcessorAnalysis:
             metadata |= entry.build_metadata(metadata["filename"])
         self._schema_settings.apply_attributes()
         access_log: list[Any] = []
-        nanoevents = build_nanoevents(columns, self._schema, metadata, access_log)
-        if (output := _get_process_function(self._processor)(nanoevents)) is None:
+        try:
+            output = _get_process_function(self._processor)(
+                build_nanoevents(columns, self._schema, metadata, access_log)
+            )
+        except Exception as error:
+            if is_caused_by(error, self._skipped_classes) and not isinstance(error, MemoryError):
+                raise SkippedChunkError from error
+            raise
+        if output is None:
             raise ValueError("the processor returned None instead of an accumulator")
         output = mark_coffea_merges(output, self._marks_booleans)
         if not self._lists_columns:

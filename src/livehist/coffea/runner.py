@@ -24,6 +24,7 @@ from livehist.errors import (
     ReadError,
 )
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.failures import SKIPPED_REASON_PREFIX
 from livehist.model.queries import Status
 from livehist.model.view import View
 
@@ -195,6 +196,7 @@ class Runner:
                 inputs.entries,
                 lists_columns=self.savemetrics,
                 iteritems_options=iteritems_options,
+                skipped_classes=self._skipped_classes,
             )
             options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
             if inputs.work_items is not None:
@@ -226,8 +228,11 @@ class Runner:
                     report_view(view)
             view = query.result()
         except IncompleteResultError as error:
-            error.__cause__ = ReadError(error.view.missing[0].reason)
-            if not is_caused_by(error, self._tolerated_classes):
+            reasons = [item.reason for item in error.view.missing if not item.reason.startswith(SKIPPED_REASON_PREFIX)]
+            if len(reasons) < len(error.view.missing) and (error.view.info.error or not error.view.coverage):
+                raise QueryFailedError(query.query.list_failures()[0].traceback) from error  # Nearly every chunk.
+            error.__cause__ = ReadError(reasons[0]) if reasons else None
+            if reasons and not is_caused_by(error, self._tolerated_classes):
                 raise
             if self.use_result_type:
                 return error.view, error

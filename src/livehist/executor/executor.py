@@ -23,11 +23,13 @@ from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import is_local
+from livehist.executor.console import ConsoleInput, debug_error
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.probes.prefilled_state import PrefilledStateGuard
 from livehist.executor.probes.seed_guard import SeedGuard
 from livehist.executor.probes.stored_numbers import RunRange, StoredNumberGuard
+from livehist.executor.profiler import Profiler
 from livehist.executor.protocol import (
     ENVIRONMENT_FILE,
     FILES_DIRECTORY,
@@ -48,7 +50,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import DerivedPart, Target
 from livehist.model.metadata import decode_metadata
-from livehist.model.queries import ChunkFailure, FailureKind, Job, Usage
+from livehist.model.queries import ChunkFailure, Job, Usage
 from livehist.outputs.derived import capture_tables
 from livehist.outputs.partial import Partial
 from livehist.shipping.query_environment import QueryEnvironment
@@ -120,6 +122,7 @@ class Executor:
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
         self._collected_at = 0.0
+        self._profiler = Profiler(str(self._files_directory))
         self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)
         self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
 
@@ -134,6 +137,9 @@ class Executor:
 
     def _execute_run(self, spec: RunSpec, channel: BlockingChannel) -> None:
         cpu_start = time.process_time()
+        self._profiler.start_run()
+        if spec.job.console != "none":
+            sys.stdin = ConsoleInput(self._read_channel)
         total, report = RunSum(spec.job.metadata_by_dataset), RunReport([], Usage())
         self._sources = RunSources(spec, self._read_channel, self._status)
         self._prefetched_position = 0
@@ -150,7 +156,7 @@ class Executor:
                     self._prefetch_batch(spec, position)
             if failure := self._run_chunk(spec, position, total, report.usage):
                 report.failures.append(failure)
-                if failure.kind is not FailureKind.READ:
+                if failure.kind.ends_run:
                     break
             else:
                 self._chunk_seconds = time.monotonic() - started_at
@@ -161,6 +167,7 @@ class Executor:
         with _measure_merge(report.usage):
             partial = total.finish_partial(spec.part_index)
             payload = partial.encode(dense=True) if partial.coverage else []
+        report = msgspec.structs.replace(report, profile=self._profiler.finish_run())
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.
             sys.stdout.flush()
@@ -189,7 +196,11 @@ class Executor:
         except _UnreadableChunkError as error:
             return failures.build_read_failure(chunk, error)
         except BaseException as error:
-            return failures.build_user_failure(chunk, error, str(self._files_directory))
+            failure = failures.build_user_failure(chunk, error, str(self._files_directory))
+            if spec.job.console == "post_mortem":
+                debug_error(error, failure.message)
+            is_skipped = failures.is_skippable(error, spec.job.options.on_error, call_unmonitored)
+            return failures.mark_skipped(failure) if is_skipped else failure
         return None
 
     def _run_parts(self, spec: RunSpec, position: int, total: RunSum, usage: Usage) -> bool:

@@ -10,6 +10,7 @@ from livehist.events.index.block_ranges import BlockRequest
 from livehist.events.index.file_index import FileIndex
 from livehist.model.chunks import Chunk
 from livehist.model.derived import ColumnNotes, Encoding, Target
+from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, Job, Usage
 from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
 
@@ -149,6 +150,7 @@ class RunReport(Struct, frozen=True, array_like=True):
     usage: Usage
     column_names: frozenset[str] = frozenset()  # The branches that the last few chunks have read.
     libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that the executor has had to import.
+    profile: Profile | None = None
 
 
 class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
@@ -189,8 +191,12 @@ class SealFile(DeclareTarget, frozen=True):
     notes: ColumnNotes | None = None
 
 
+class ReadConsole(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor whose job has a console: show what it has printed, and reply with a line of input."""
+
+
 WriteRequest = AppendBlock | DeclareTarget | SealFile
-FileRequest = ReadRemote | WriteRequest
+FileRequest = ReadRemote | ReadConsole | WriteRequest
 
 
 class ReadReply(Struct, frozen=True, array_like=True):

@@ -13,7 +13,7 @@ import uuid
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 import psutil
 from msgspec.structs import replace
@@ -36,6 +36,7 @@ from livehist.environment.store import EnvironmentStore
 from livehist.errors import IncompleteResultError, InvalidRequestError, OutputError, QueryFailedError, UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.file_service.derived_store import DirectoryStore
+from livehist.local.console import Console
 from livehist.local.derived import (
     DEFAULT_DERIVED_DIRECTORY,
     check_stale_datasets,
@@ -54,8 +55,9 @@ from livehist.local.files import (
 from livehist.local.splits import assign_splits
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, PLAN_VERSION, SPLIT_VERSION, Chunk, ChunkPlan
 from livehist.model.derived import PartsByTarget
+from livehist.model.failures import explain_missing_chunk
 from livehist.model.files import FileRecord, is_url
-from livehist.model.queries import FailureKind, Job, Lock, QueryInfo, QueryOptions, Status, Usage
+from livehist.model.queries import ChunkFailure, FailureKind, Job, Lock, QueryInfo, QueryOptions, Status, Usage
 from livehist.model.view import Split, View
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.partial import Partial
@@ -117,7 +119,11 @@ class _LocalPool:
         self._run_coroutine(self._pool.prepare_environment(job))
 
     def execute_run(self, spec: RunSpec) -> RunResult:
-        return self._run_coroutine(self._pool.execute_located_run(spec))
+        self._pool.consoles_by_job_id[spec.job.id] = (console := Console()).read_line
+        try:
+            return self._run_coroutine(self._pool.execute_located_run(spec), console)
+        finally:
+            del self._pool.consoles_by_job_id[spec.job.id]
 
     def export_datasets(
         self, job: Job, sources: Mapping[str, Sources], parts_by_target: PartsByTarget, derived_directory: Path
@@ -133,9 +139,11 @@ class _LocalPool:
         if names := self._run_coroutine(self._store.list_files(job.query_id)):
             self._run_coroutine(self._store.delete_files(names))
 
-    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T], console: Console | None = None) -> T:
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
+            if console is not None:
+                console.serve_until_done(future)
             return future.result()
         finally:
             future.cancel()  # After Ctrl-C, this kills the executor.
@@ -229,9 +237,27 @@ class _LocalRun:
             if failure.kind is FailureKind.USER:
                 raise QueryFailedError(failure.message)
             self._attempt_counts[failure.chunk_index] += 1
-            if self._attempt_counts[failure.chunk_index] == MAX_ATTEMPT_COUNT:
-                self.missing_chunks_by_reason.setdefault(failure.message, BitMap()).add(failure.chunk_index)
+            if failure.kind is FailureKind.SKIPPED or self._attempt_counts[failure.chunk_index] == MAX_ATTEMPT_COUNT:
+                reason = explain_missing_chunk(failure)
+                self.missing_chunks_by_reason.setdefault(reason, BitMap()).add(failure.chunk_index)
                 del self._pending[failure.chunk_index]
+
+
+def run_post_mortem(job: Job, chunk: Chunk, artifacts: Mapping[str, bytes]) -> ChunkFailure | None:
+    """Run a chunk of a cluster's `job` from the URL of its first replica, and open pdb at an exception."""
+    with _POOL_LOCK:
+        pool = _get_local_pool(os.getpid())
+    job_id = uuid.uuid4().hex
+    job = replace(job, id=job_id, query_id=job_id, user=LOCAL_NAME, console="post_mortem")
+    try:
+        pool.start_job(job, artifacts, {})
+        result = pool.execute_run(RunSpec(job, [chunk], [FileLocation(chunk.file.replicas[0], None)]))
+    finally:
+        pool.end_job(job)
+    if result.partial is None and not result.failures:
+        raise UnavailableError(result.printed_text.strip())
+    sys.stdout.write(result.printed_text)
+    return next(iter(result.failures), None)
 
 
 def _assign_metadata(metadata: Mapping[str, Any], datasets: Mapping[str, DatasetSpec]) -> dict[str, dict[str, Any]]:
@@ -260,6 +286,7 @@ def run_local(
     fraction: float | None = None,
     sample: float | None = None,
     empty_files: bool = False,
+    on_error: Literal["fail", "skip", "debug"] = "fail",
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
     environment: Variables | None = None,
@@ -280,7 +307,10 @@ def run_local(
     `Client.register_dataset`, and the errors are theirs and those of `Query.result`.
 
     Each derived data set becomes a subdirectory of `derived_directory`, where `friends` are also looked up by name.
+    `breakpoint()` prompts in the calling thread, and `on_error="debug"` opens pdb at the first exception.
     """
+    if on_error not in ("fail", "skip", "debug"):
+        raise InvalidRequestError(f"on_error must be 'fail', 'skip' or 'debug', not {on_error!r}")
     submitted_at = time.time()
     options = QueryOptions(
         DEFAULT_CHUNK_SIZE if chunk_size is None else int(chunk_size),
@@ -290,6 +320,7 @@ def run_local(
         sample=sample and float(sample),
         output_directory=output_directory,
         empty_files=bool(empty_files),
+        on_error="skip" if on_error == "skip" else "fail",
         plan_version=PLAN_VERSION,
         split_version=SPLIT_VERSION if chunk_size is None and splits is None else 0,
     )
@@ -315,6 +346,7 @@ def run_local(
     plan = options.build_plan(files_by_dataset)
     job_id = uuid.uuid4().hex
     job = Job(job_id, job_id, LOCAL_NAME, code, options, _assign_metadata(metadata or {}, datasets))
+    job = replace(job, console="post_mortem" if on_error == "debug" else "input")
     run = _LocalRun(pool, job, plan, location)
     splits_by_chunk = assign_splits(plan, splits or ())
     try:

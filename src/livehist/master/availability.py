@@ -13,6 +13,7 @@ from pyroaring import BitMap
 from livehist.control.parent import Child
 from livehist.master.topology import Topology
 from livehist.model.chunks import Chunk, ChunkPlan
+from livehist.model.failures import explain_missing_chunk
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.urls import strip_credentials
@@ -49,7 +50,8 @@ class Availability:
         self.excluded_by_site: dict[str, BitMap] = {}
         self.readable = BitMap()
         self.blocked = BitMap()
-        self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times.
+        self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times, or skipped.
+        self.skipped = BitMap()
         self.slow_failures = BitMap()
         self.blocked_since = math.inf
         self.unstartable_sites: set[str] = set()  # Each has failed to start the job since its last finished packet.
@@ -85,9 +87,13 @@ class Availability:
     ) -> None:
         index = failure.chunk_index
         if index in self._messages or len(self._messages) < MAX_EXPLAINED_CHUNKS:
-            self._messages[index] = failure.message[:MAX_REASON_LENGTH]
+            self._messages[index] = explain_missing_chunk(failure)[:MAX_REASON_LENGTH]
         self._failed_chunks.add(index)
         self._topology_version = None
+        if failure.kind is FailureKind.SKIPPED:
+            self.skipped.add(index)
+            self.abandoned.add(index)
+            return
         if failure.kind is not FailureKind.READ:
             self._record_crash(failure, site)
             return

@@ -12,6 +12,7 @@ from livehist.catalog.service import REQUEST_TYPES as CATALOG_REQUEST_TYPES
 from livehist.catalog.service import CatalogService
 from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
+from livehist.master.chunk_access import ChunkAccess
 from livehist.master.derived.downloads import DownloadService
 from livehist.master.drains import Drains
 from livehist.master.listings import page_datasets, page_queries, take_page
@@ -56,6 +57,7 @@ class ClientService:
         machine: MasterMachine,
         downloads: DownloadService,
         machine_table: MachineTable,
+        chunks: ChunkAccess,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -69,6 +71,7 @@ class ClientService:
         self._machine = machine
         self._downloads = downloads
         self._machine_table = machine_table
+        self._chunks = chunks
         self._submission_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
         )
@@ -110,6 +113,12 @@ class ClientService:
                 return Reply(TimeBreakdownReply((await self._table.get_query(query_id, user)).build_breakdown()))
             case GetWorkerUsage():
                 return Reply(WorkerUsageReply(self._machine_table.measure_recent_usage(time.time())))
+            case messages.GetDiagnostics(query_id):
+                query = await self._table.get_query(query_id, user)
+                failures = query.diagnostics.list_failures(query.state.coverage)
+                return Reply(messages.QueryDiagnostics(failures, query.diagnostics.profile))
+            case messages.GetChunkSpec() | messages.ReadChunkFile():
+                return await self._chunks.handle_request(message, user)
             case messages.GetUnreadableChunks(query_id):
                 await self._table.get_query(query_id, user)
                 committer = self._runner.committers.get(query_id)

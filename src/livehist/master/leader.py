@@ -16,6 +16,7 @@ from livehist.catalog.service import CatalogService
 from livehist.control.commands import Send
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
+from livehist.master.chunk_access import ChunkAccess
 from livehist.master.client_service import ClientService
 from livehist.master.dataset_checks import DatasetChecks
 from livehist.master.derived import manager
@@ -124,6 +125,7 @@ class Leader:
             self._machine,
             DownloadService(self.catalog, self._table, self._derived, self._stores),
             self._machine_table,
+            ChunkAccess(self._table, network, self._machine.children),
         )
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
@@ -178,7 +180,9 @@ class Leader:
             return
         self._record_telemetry(report)
         for events in self._machine.receive_report(report, get_time()):
-            self._get_committer(events.job_id).query.logs.extend(events.logs)
+            query = self._get_committer(events.job_id).query
+            query.logs.extend(events.logs)
+            query.diagnostics.record_events(events)
             self._suspect_unreadable_files(events)
         if any(member.readers_by_root for member in report.members):
             self._checks.update_readers()

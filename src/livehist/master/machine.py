@@ -16,6 +16,7 @@ from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
+from livehist.master.skipped_chunks import EARLY_END_REASON, is_mostly_skipped
 from livehist.master.startup_errors import StartupErrors
 from livehist.master.topology import MemberChange, Topology
 from livehist.model.chunks import Chunk
@@ -252,8 +253,15 @@ class MasterMachine(Parent[ClusterJob]):
             elif job.has_plan and failure.chunk_index in job.ledger.owned:
                 job.availability.record_failure(failure, site, job.ledger.owned, now, attempt_seconds)
                 self._planner.request_plan(job, now)
-                if len(job.availability.abandoned) >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
+                crashed_count = len(job.availability.abandoned) - len(job.availability.skipped)
+                if crashed_count >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
+        if events.failures and is_mostly_skipped(
+            job, sum(item.report.busy_slot_count for item in self.children.values())
+        ):
+            missing = job.availability.explain_missing(job.availability.skipped)
+            missing[EARLY_END_REASON] = job.ledger.owned - job.availability.skipped
+            self._end_query(EndQuery(job, Status.INCOMPLETE, EARLY_END_REASON, missing))
 
     def _update_progress(self, job: ClusterJob, site: Child, now: float) -> None:
         if (job_report := site.report.job_reports.get(job.spec.id)) is None:

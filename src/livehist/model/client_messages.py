@@ -1,15 +1,20 @@
 """Calls from clients to the leading master. A client may repeat any of them: each only reads, or is a `Mutation`."""
 
 import secrets
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError
+from livehist.model.chunks import Chunk
+from livehist.model.failures import FailureGroup
 from livehist.model.files import DatasetInfo, FileListVersion, FilePattern
 from livehist.model.message import Message
-from livehist.model.queries import Code, LogRecord, QueryInfo, QueryOptions, Submitter
+from livehist.model.profiles import Profile
+from livehist.model.queries import Code, Job, LogRecord, QueryInfo, QueryOptions, Submitter
+
+MAX_CHUNK_READ_BYTES = 8 << 20
 
 
 class Mutation(Message, kw_only=True):
@@ -265,6 +270,39 @@ class Logs(Message):
 
     records: list[LogRecord]
     timeline: list[tuple[float, str]]
+
+
+class GetDiagnostics(Message):
+    """Answered with `QueryDiagnostics`."""
+
+    query_id: str
+
+
+class QueryDiagnostics(Message):
+    failures: list[FailureGroup]
+    profile: Profile
+
+
+class GetChunkSpec(Message):
+    """From the query's owner. Answered with `ChunkSpec`, whose payload is an encoded `dict` of artifacts by digest."""
+
+    query_id: str
+    chunk_index: int
+
+
+class ChunkSpec(Message):
+    job: Job
+    chunk: Chunk
+
+
+class ReadChunkFile(Message):
+    """From the query's owner. The response's payload has bytes of the chunk's file or, from index 1, of a friend."""
+
+    query_id: str
+    chunk_index: int
+    file_index: Annotated[int, Meta(ge=0)]
+    offset: Annotated[int, Meta(ge=0)]
+    size: Annotated[int, Meta(gt=0, le=MAX_CHUNK_READ_BYTES)]
 
 
 class GetUnreadableChunks(Message):

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct, field
 
+from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, LogRecord, Usage
 
 MAX_LOG_RECORDS_PER_JOB = 100
@@ -49,6 +50,7 @@ class JobEvents(Struct, array_like=True):
     waiting_seconds: dict[WaitReason, float] = {}
     slowest_file: tuple[float, str] = (0.0, "")
     has_lost_attempt: bool = False
+    profile: Profile | None = None
 
     def add_waiting(self, reason: WaitReason, seconds: float) -> None:
         if seconds > 0:
@@ -68,5 +70,8 @@ class JobEvents(Struct, array_like=True):
         self.active_seconds += other.active_seconds
         self.cost_factors |= other.cost_factors
         self.is_slow_by_root |= other.is_slow_by_root
+        if other.profile is not None:
+            self.profile = self.profile or Profile()
+            self.profile.add(other.profile)
         self.failures += other.failures
         self.logs += other.logs[: MAX_LOG_RECORDS_PER_JOB - len(self.logs)]

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
@@ -69,6 +69,7 @@ class QueryOptions(Struct, frozen=True):
     sample: float | None = None
     output_directory: str | None = None
     empty_files: bool = False
+    on_error: Literal["fail", "skip"] = "fail"
     plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
     split_version: int = 0  # Clients send `SPLIT_VERSION`, unless the user has chosen `chunk_size`.
 
@@ -101,7 +102,8 @@ class Job(Struct, frozen=True):
     """One attempt at a query, as sites and workers see it. `resume` starts a new job for the same query.
 
     With a `combination`, an executor does not run the analysis, but joins those parts, the friends of a chunk's file.
-    `tag` becomes part of the names of its derived files.
+    `tag` becomes part of the names of its derived files. Only `run_local` has a `console`, from which the analysis
+    reads its standard input. With "post_mortem", an exception opens a debugger on it.
     """
 
     id: str
@@ -112,12 +114,19 @@ class Job(Struct, frozen=True):
     metadata_by_dataset: dict[str, dict[str, Any]]
     combination: tuple[Target, tuple[DerivedPart, ...]] | None = None
     tag: JobTag = JobTag()
+    console: Literal["none", "input", "post_mortem"] = "none"
 
 
 class FailureKind(StrEnum):
     READ = "read"  # The replica is at fault: try the others.
     CRASH = "crash"  # The executor died or exceeded a limit: retry a bounded number of times.
     USER = "user"  # The analysis raised an exception or returned an unsupported output: fail the query.
+    SKIPPED = "skipped"  # The analysis raised an exception that the query tolerates: the chunk is missing.
+
+    @property
+    def ends_run(self) -> bool:
+        """Whether the executor runs no further chunk."""
+        return self in (FailureKind.CRASH, FailureKind.USER)
 
 
 class ChunkFailure(Struct, frozen=True):
@@ -126,6 +135,7 @@ class ChunkFailure(Struct, frozen=True):
     message: str
     replica: str = ""
     is_oversized: bool = False  # A worker with more memory may succeed.
+    cause: Annotated[str, Meta(max_length=300)] = ""  # Of an exception. It is equal for equal types and frames.
 
 
 class Usage(Struct, array_like=True):

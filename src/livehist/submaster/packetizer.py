@@ -136,7 +136,8 @@ class Packetizer(OutputCollector):
             job.startup_failures.record_attempt(worker.name)
         for root, is_slow in events.is_slow_by_root.items():
             self._classify_root(job, root, is_slow, now)
-        if kinds := {item.chunk_index: item.kind for item in events.failures if item.kind is not FailureKind.USER}:
+        retried_kinds = (FailureKind.READ, FailureKind.CRASH)
+        if kinds := {item.chunk_index: item.kind for item in events.failures if item.kind in retried_kinds}:
             worker_count = len(self._list_active_workers())
             for index, kind in kinds.items():
                 job.chunk_failures.record_failure(index, kind is FailureKind.READ, worker.name, worker_count, now)

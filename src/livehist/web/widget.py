@@ -122,6 +122,9 @@ class QueryWidget(anywidget.AnyWidget):
     def _close_feed(self) -> None:
         if self._is_live:
             self._is_live = False
+            if getattr(self._shell, "exit_now", False):  # A kernel that is shutting down can truncate messages.
+                self._feed.close()
+                return
             self._feed.publish_last_view()
             self._feed.close()
             self._update_image()

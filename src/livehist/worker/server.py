@@ -265,4 +265,5 @@ class WorkerServer:
             logs=logs,
             startup_error=startup_error,
             waiting_seconds=result.waiting_seconds,
+            profile=result.profile,
         )

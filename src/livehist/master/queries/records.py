@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.catalog.names import ADMIN_USER
+from livehist.master.queries.diagnostics import Diagnostics
 from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
@@ -60,6 +61,7 @@ class QueryState(Struct, frozen=True):
     logs: list[LogRecord] = []
     timeline: list[tuple[float, str]] = []
     breakdown: TimeBreakdown | None = None  # Of the last attempt that has ended and had workers.
+    diagnostics: Diagnostics = field(default_factory=Diagnostics)
 
 
 class EncodedQuery(Struct, frozen=True, array_like=True):

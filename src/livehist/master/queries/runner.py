@@ -114,6 +114,7 @@ class QueryRunner:
                 if violation := self._table.find_quota_violation(query.user):
                     raise InvalidRequestError(violation)
                 await query.commit_status(Status.QUEUED, commit=commit)
+                query.diagnostics.failures_by_cause.clear()
                 self.admission.enqueue_query(query)
 
     async def end_query(

@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from livehist.errors import ProtocolError, UnavailableError
 from livehist.master.job_times import JobTimes
 from livehist.master.queries.commit_draft import CommitDraft
+from livehist.master.queries.diagnostics import Diagnostics
 from livehist.master.queries.records import (
     DEFINITION_PREFIX,
     RECORD_FORMAT_VERSION,
@@ -86,6 +87,7 @@ class StoredQuery:
         self.usage = copy.copy(state.info.usage)
         self.logs = deque(state.logs, maxlen=MAX_LOG_RECORDS)
         self.timeline = list(state.timeline)
+        self.diagnostics = state.diagnostics.build_snapshot()
         self.job_times: JobTimes | None = None  # While it runs.
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
         self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
@@ -202,6 +204,7 @@ class StoredQuery:
         if self.status.is_final:
             self.total = None
             self.logs = deque(self.state.logs, maxlen=MAX_LOG_RECORDS)
+            self.diagnostics = self.state.diagnostics.build_snapshot()
 
     def invalidate(self) -> None:
         """Make the requests that still hold this object look the query up again."""
@@ -321,6 +324,7 @@ class StoredQuery:
             self.record_event(f"status {info.status}")
         logs = self._select_stored_logs() if info.status.is_final else []
         state = replace(state, info=info, logs=logs, timeline=list(self.timeline))
+        state = replace(state, diagnostics=self.diagnostics.build_snapshot() if info.status.is_final else Diagnostics())
         await self._write_state(state, commit)
         self.total = total
         self._wake_waiters()

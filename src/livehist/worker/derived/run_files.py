@@ -31,6 +31,8 @@ SCRATCH_CHECK_SECONDS = 0.02
 
 logger = logging.getLogger(__name__)
 
+_RAISED_KINDS = (FailureKind.USER, FailureKind.SKIPPED)
+
 
 class DerivedStorage(NamedTuple):
     """`run_local` has no other node, and so no `replicate_file`."""
@@ -90,7 +92,7 @@ class RunFiles:
     async def complete_result(self, result: RunResult) -> RunResult:
         """Give the result's partial the files of its chunks, once all are durable."""
         self._upload = None
-        has_raised = any(failure.kind is FailureKind.USER for failure in result.failures)
+        has_raised = any(failure.kind in _RAISED_KINDS for failure in result.failures)
         try:
             if self._scratch_directory is not None and (has_raised or self._has_output_directory):
                 await asyncio.to_thread(_check_writable, self._scratch_directory)
@@ -163,4 +165,4 @@ def _is_full(directory: Path) -> bool:
 
 
 def _allow_retry(failure: ChunkFailure) -> ChunkFailure:
-    return replace(failure, kind=FailureKind.CRASH) if failure.kind is FailureKind.USER else failure
+    return replace(failure, kind=FailureKind.CRASH) if failure.kind in _RAISED_KINDS else failure

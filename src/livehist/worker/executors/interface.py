@@ -10,6 +10,7 @@ from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
 from livehist.model.job_events import WaitReason
+from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, Job, Usage
 
 if TYPE_CHECKING:
@@ -33,6 +34,7 @@ class RunResult:
     is_oversized: bool = False
     column_names: frozenset[str] = frozenset()
     waiting_seconds: dict[WaitReason, float] = field(default_factory=dict)  # Parts of `usage.slot_seconds`.
+    profile: Profile | None = None
 
 
 class Executors(Protocol):

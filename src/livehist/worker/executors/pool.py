@@ -20,7 +20,7 @@ from pyroaring import BitMap
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
-from livehist.executor.protocol import FileRequest, ReadRemote, RunSpec, TemplateSettings
+from livehist.executor.protocol import FileRequest, ReadConsole, ReadRemote, RunSpec, TemplateSettings
 from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
@@ -39,7 +39,7 @@ from livehist.worker.executors.interface import FetchArtifacts, RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
-from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess
+from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess, ReadLine
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
 from livehist.worker.executors.supervision import RunSupervisor
@@ -105,6 +105,7 @@ class ExecutorPool:
         self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
+        self.consoles_by_job_id: dict[str, ReadLine] = {}
         self._roots = {root.name: _make_absolute(root) for root in storage_roots}
         self._reads = ReadService(
             self._roots,
@@ -301,6 +302,8 @@ class ExecutorPool:
     async def _serve_request(
         self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest
     ) -> list[Buffer]:
+        if isinstance(request, ReadConsole):
+            return await run.executor.relay_console(self.consoles_by_job_id.get(run.job.id)) if run.executor else []
         if not isinstance(request, ReadRemote):
             await files.serve_write(spec, request)
             return []
@@ -339,7 +342,7 @@ class ExecutorPool:
                 self._budget.monitor_executor(run.reservation, supervisor)
                 self._update_executors()
                 result = await supervisor.execute_run()
-            has_failed = any(failure.kind is not FailureKind.READ for failure in result.failures)
+            has_failed = any(failure.kind.ends_run for failure in result.failures)
             is_reusable = not has_failed and executor.is_alive and not self._exceeds_idle_limits(executor)
             return result
         finally:

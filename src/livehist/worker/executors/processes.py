@@ -37,6 +37,7 @@ _EXIT_POLL_SECONDS = 0.005
 _FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
 ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
+ReadLine = Callable[[str], Awaitable[str]]  # Takes the text that precedes the input.
 
 
 class ExecutorProcess:
@@ -53,7 +54,7 @@ class ExecutorProcess:
         self.last_used_at = time.monotonic()
         self.run_count = 0
         self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
-        self.is_killed = self.is_stopped = False
+        self.is_killed = self.is_stopped = self.awaits_console = False
         self.was_stopped = False  # During the current run.
         self.memory_bytes = self.scratch_bytes = 0  # As last measured.
         self.template_bytes = 0
@@ -107,6 +108,14 @@ class ExecutorProcess:
         chunks = [replace(chunk, file=chunk.file.remove_credentials()) for chunk in spec.chunks]
         locations = [item and replace(item, location=strip_credentials(item.location)) for item in spec.locations]
         await self.channel.send(replace(spec, chunks=chunks, locations=locations))
+
+    async def relay_console(self, read_line: ReadLine | None) -> list[Buffer]:
+        """The wait does not count towards `chunk_timeout`. Without `read_line`, the input is at its end."""
+        self.awaits_console = True
+        try:
+            return [(await read_line(self.output.take_text()) if read_line else "").encode(errors="replace")]
+        finally:
+            self.awaits_console = False
 
     def trim_heap(self) -> None:
         """Only allowed between runs."""

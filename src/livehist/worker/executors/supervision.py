@@ -121,7 +121,7 @@ class RunSupervisor:
         return self._spec.chunks[self._position]
 
     def _check_limits(self) -> None:
-        if self._executor.is_stopped:
+        if self._executor.is_stopped or self._executor.awaits_console:
             self._schedule_check()
             return
         self._chunk_check_count += 1
@@ -169,5 +169,7 @@ class RunSupervisor:
             raise ProtocolError(f"{report.usage} is out of range")
         if any(failure.kind is FailureKind.CRASH for failure in report.failures):
             partial = None  # The failed chunk may have been added in part.
-        self.has_analysis_raised = any(failure.kind is FailureKind.USER for failure in report.failures)
-        return RunResult(partial, report.failures, report.usage, column_names=report.column_names)
+        self.has_analysis_raised = any(item.kind in (FailureKind.USER, FailureKind.SKIPPED) for item in report.failures)
+        return RunResult(
+            partial, report.failures, report.usage, column_names=report.column_names, profile=report.profile
+        )
