@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from livehist.analysis_state.frozen_values import compute_current_keys
+from livehist.analysis_state.package_dependents import find_dependent_names
 from livehist.analysis_state.value_merging import ValueMerger, list_links
 from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.model.failures import AnalysisRefusedError
@@ -22,13 +23,16 @@ from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import get_package_version, list_package_names
-from livehist.shipping.module_changes import ChangedValueThatCannotBePickled, assign_constants
+from livehist.shipping.module_changes import assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.sentinels import find_sentinels
 from livehist.shipping.temporary_files import write_changed_files
 from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
+from livehist.shipping.withheld_values import WithheldValue
+
+_Expectations = Mapping[Variable, ExpectedVariable]
 
 _MISSING = object()
 _COMPILATION_ADVICE = (
@@ -122,17 +126,17 @@ class ImportCheck:
         self._values = {key: all_values.get(key, _MISSING) for key in expectations if key.module_name in sys.modules}
         self._replacements, self.cached_functions = {}, []
         self.sentinels = find_sentinels({key: item for key, item in self._values.items() if expectations[key].is_named})
+        dependents = self._find_package_dependents(names, expectations)
+        if not (self._guard.missing_packages or self._guard.missing_paths):
+            self._values = {key: value for key, value in self._values.items() if key not in dependents}
         unchecked = [variable for variable in self._values if not expectations[variable].has_value]
         differences = [
             variable
             for variable, value in self._values.items()
             if expectations[variable].has_value and not self._has_equal_digest(variable, value, expectations[variable])
         ]
-        client_values = self._load_client_values() if differences else {}
-        if self._has_other_packages():
-            if not (self._guard.missing_packages or self._guard.missing_paths):
-                return
-            client_values = {}
+        client_values = self._load_client_values() if set(differences) - dependents else {}
+        client_values = {key: value for key, value in client_values.items() if key not in dependents}
         unchecked += [variable for variable in differences if variable not in client_values]
         has_changes = self._replace_values({key: client_values[key] for key in differences if key in client_values})
         if has_changes and (name := self._expected.unordered_set) is not None:
@@ -146,12 +150,21 @@ class ImportCheck:
             if not self._is_equivalent(variable, self._values[variable], expectations[variable], has_changes):
                 if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
-                variable.set_value(ChangedValueThatCannotBePickled())
+                variable.set_value(WithheldValue(str(variable)))
 
-    def _has_other_packages(self) -> bool:
-        """Values then differ for a reason that the client's cannot account for, such as the query's requirements."""
+    def _find_package_dependents(self, module_names: list[str], expectations: _Expectations) -> set[Variable]:
+        """Return the variables that derive from a package whose version is not the client's, as with requirements."""
         versions = self._expected.package_versions.items()
-        return any(get_package_version(name) not in (None, version) for name, version in versions)
+        if not (packages := [name for name, version in versions if get_package_version(name) not in (None, version)]):
+            return set()
+        paths = filter(None, (getattr(sys.modules[name], "__file__", None) for name in module_names))
+        names = find_dependent_names((Path(path).read_bytes() for path in paths), packages)
+        dependents = {variable for variable in self._values if variable.global_name in names}
+        values = ((key, self._values[key]) for key in sorted(dependents) if expectations[key].has_value)
+        if different := [str(key) for key, value in values if not self.has_summary(value, expectations[key].summary)]:
+            message = f"{', '.join(different)} differ from the client's, which has another version of {packages}"
+            print(f"livehist: {message}", file=sys.stderr)
+        return dependents
 
     def _check_links(self, differences: list[Variable]) -> None:
         """Equal objects, such as empty histograms, may belong to other names than in the client, or be copies."""
@@ -213,6 +226,8 @@ class ImportCheck:
             # A summary omits the correction set or model that a missing file may have held.
             if variable.is_defined_as(value) or (guard.missing_paths and type(value) is not np.ndarray):
                 return self._has_equal_digest(variable, value, expected)
+            return self.has_summary(value, expected.summary)
+        elif expected.has_value or not expected.is_named:  # Its pickle is unreadable here, or was withheld.
             return self.has_summary(value, expected.summary)
         return compute_structure_digest(value, self.directories, self.package_names) == expected.structure_digest
 

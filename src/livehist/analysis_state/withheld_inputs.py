@@ -25,6 +25,7 @@ from livehist.model.failures import AnalysisRefusedError
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
 from livehist.shipping.query_environment import QueryEnvironment
+from livehist.shipping.withheld_values import WithheldValue
 
 _GUARD_MODULES = (
     __name__,
@@ -113,7 +114,7 @@ class WithheldInputGuard:
         self._missing_directories: set[str] = set()
         self._client_packages = environment.installed_packages
         sys.meta_path.append(_MissingPackageFinder(self._check_missing_package))
-        WithheldInputGuard.current = self
+        WithheldInputGuard.current, WithheldValue.refuse_analysis = self, self.refuse_analysis
         if environment.has_arguments:
             sys.argv = WithheldArguments(sys.argv[0], self._check_arguments)
 

@@ -11,7 +11,11 @@ from livehist.system.linux import set_parent_death_signal
 
 def main() -> None:
     channel_descriptor, daemon_pid = map(int, sys.argv[1:])
-    set_parent_death_signal(signal.SIGTERM, daemon_pid)
+    # A batch system sends SIGTERM to every process of a job, and the daemon needs its executors until it has drained.
+    # Unlike `SIG_IGN`, a handler does not reach the commands that an analysis runs.
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    signal.signal(signal.SIGHUP, signal.SIG_DFL)  # `nohup` ignores it.
+    set_parent_death_signal(signal.SIGHUP, daemon_pid)
     gc.set_threshold(50_000, 5, 20)
     install_patches()  # Before any module that defines numba functions is imported.
 

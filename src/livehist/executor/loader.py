@@ -44,6 +44,7 @@ from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArt
 from livehist.shipping.behaviors import list_behavior_data
 from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
+from livehist.shipping.local_modules import has_shared_libraries
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.process_settings import apply_call_settings, raises_warnings
@@ -243,7 +244,10 @@ class AnalysisLoader:
                 for name, module in sys.modules.copy().items()
                 if name.partition(".")[0] == package_name and isinstance(module, ModuleType)
             }
-            if not any(isinstance(vars(item).get("__loader__"), ExtensionFileLoader) for item in members.values()):
+            loaders = (vars(item).get("__loader__") for item in members.values())
+            if not (
+                any(isinstance(item, ExtensionFileLoader) for item in loaders) or has_shared_libraries(package_name)
+            ):
                 modules |= members
         return modules
 

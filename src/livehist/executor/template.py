@@ -73,12 +73,13 @@ class Template:
         self._settings = channel.receive(protocol.TemplateSettings)[0]
         self._pid = os.getpid()
         self._mechanisms = isolation.list_available_mechanisms()
-        # Executors cannot mount below a confined template, so they share its private /dev/shm, if it has one.
+        # Executors cannot mount below a confined template, so they share its private /dev/shm and /tmp, if any.
         self._inherited_paths: list[str] = []
         if self._settings.is_confined:
             isolation.deny_tracing()
-            with suppress(OSError), tempfile.TemporaryFile(dir=access_rules.SHARED_MEMORY_DIRECTORY):
-                self._inherited_paths.append(str(access_rules.SHARED_MEMORY_DIRECTORY))
+            for path in (str(access_rules.SHARED_MEMORY_DIRECTORY), "/tmp"):
+                with suppress(OSError), tempfile.TemporaryFile(dir=path):
+                    self._inherited_paths.append(path)
         self._library_objects = LibraryObjects()
         # A child is reaped only after the daemon has released it, so that its process ID cannot be reused before.
         self._children: set[int] = set()
@@ -94,7 +95,7 @@ class Template:
             os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # The daemon reads errors only during the start.
 
     def serve_requests(self) -> None:
-        signal.signal(signal.SIGTERM, lambda *_: self._exit())
+        signal.signal(signal.SIGHUP, lambda *_: self._exit())
         adopt_orphans()
         self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
         try:
@@ -138,7 +139,7 @@ class Template:
     def _fork_template(self, libraries: frozenset[str], channel_descriptor: int) -> int:
         if (pid := os.fork()) == 0:
             try:
-                set_parent_death_signal(signal.SIGTERM, self._pid)
+                set_parent_death_signal(signal.SIGHUP, self._pid)
                 self._channel.socket.close()
                 self._channel, self._pid = BlockingChannel(channel_descriptor), os.getpid()
                 self._children, self._killed_children, self._template_pids = set(), set(), []
@@ -161,7 +162,7 @@ class Template:
 
     def _run_executor(self, is_spare: bool, descriptors: Sequence[int]) -> NoReturn:
         try:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.signal(signal.SIGHUP, signal.SIG_DFL)
             set_parent_death_signal(signal.SIGKILL, self._pid)
             os.setpgid(0, 0)
             mark_descendants()
@@ -181,6 +182,7 @@ class Template:
             self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)
             self._send_segment_table(run_channel)
+            os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
             Executor(
                 self._settings.node_name, assignment, status, read_channel, self._library_objects, self._log_descriptor
             ).serve_runs(run_channel)

@@ -21,7 +21,12 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
-from livehist.shipping.computed_lookups import check_script_lookups, list_affixed_names, list_subclasses
+from livehist.shipping.computed_lookups import (
+    check_script_lookups,
+    list_string_constants,
+    list_subclasses,
+    select_affixed_names,
+)
 from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
 from livehist.shipping.explicit_settings import ScriptCalls
@@ -88,7 +93,7 @@ def build_bundle(
     withheld_names = os.environ.keys() - environment.keys() - defaults.keys()
     overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
     shipped_analysis, settings = analysis, list_explicit_settings()
-    changes = ModuleChanges({}, {}, [], [], {})
+    changes, data_texts = ModuleChanges({}, {}, [], [], {}), _list_data_texts(pickler)
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, digests = bundle_files
@@ -98,7 +103,7 @@ def build_bundle(
             continue
         sizes = {relative_path: len(content) for relative_path, content in contents.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
-        previous, changes = changes, find_module_changes(pickler, bundle_files, withheld_names, overrides)
+        previous, changes = changes, find_module_changes(pickler, data_texts, bundle_files, withheld_names, overrides)
         module_names = changes.expected_import.module_names
         parts = list_reachable_objects([*changes.used_values.values()])
         functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]
@@ -199,17 +204,22 @@ def _pickle_analysis(
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error
 
 
+def _list_data_texts(pickler: AnalysisPickler) -> set[str]:
+    """Return the pickled strings, except the names in pickled code."""
+    codes = (code for function in pickler.functions for code in iter_code_objects(function.__code__))
+    return pickler.strings.difference(*(code.co_names + code.co_varnames for code in codes))
+
+
 def _find_evaluated_names(pickler: AnalysisPickler) -> set[str]:
     """Return the globals that a pickled function may name in a string, as in `eval(cut)` or `query("x < @CUT")`."""
     names: set[str] = set()
     for function in pickler.functions:
         if used_names := EVALUATION_NAMES.intersection(list_code_names(function.__code__)) - {"evaluate"}:
-            codes = [code for item in pickler.functions for code in iter_code_objects(item.__code__)]
             local_names = {name for code in iter_code_objects(function.__code__) for name in code.co_varnames}
-            texts = pickler.strings.difference(*(code.co_names + code.co_varnames for code in codes))
             pattern = r"(?<=@)\w+" if used_names == {"query"} else r"(?<![\w.])(?!__)\w+"
-            words = {word for text in texts for word in re.findall(pattern, text)} - local_names
-            words |= list_affixed_names(function)
+            words = {word for text in _list_data_texts(pickler) for word in re.findall(pattern, text)} - local_names
+            if "globals" in used_names:
+                words |= select_affixed_names(list_string_constants(function), function.__globals__)
             names.update(
                 name for name in words & function.__globals__.keys() if _can_pickle(function.__globals__[name])
             )

@@ -25,6 +25,9 @@ MAX_BYTES_WITH_BINARY_FILES = 128 << 20
 MIN_CACHED_AGE_SECONDS = 3.0
 MIN_COMPILED_SOURCE_BYTES = 8 << 10  # Each executor would take about 5 ms to compile that.
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
+# In Python 3.11, versions after 2 depend on the reference counts of names, so equal sources could have different
+# digests. The constant slices of Python 3.14 need version 5.
+_MARSHAL_VERSION = 2 if marshal.version < 5 else marshal.version
 _CACHE_BYTES = 2 * MAX_BUNDLE_BYTES  # One submission can make two requests.
 _ENTRY_BYTES = 512 << 10
 
@@ -118,8 +121,7 @@ def _compile_module(relative_path: str, source: bytes) -> dict[str, bytes]:
     path = PurePosixPath(relative_path)
     bytecode_path = path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"
     header = importlib.util.MAGIC_NUMBER + _CHECKED_HASH_FLAGS + importlib.util.source_hash(source)
-    # Later versions of the format depend on reference counts, so equal sources could have different digests.
-    return {str(bytecode_path): header + marshal.dumps(code, 2)}
+    return {str(bytecode_path): header + marshal.dumps(code, _MARSHAL_VERSION)}
 
 
 def _read_files(request: FileRequest) -> BundleFiles:

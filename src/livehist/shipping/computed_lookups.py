@@ -11,16 +11,17 @@ from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.pickling import list_code_names
 
 
-def list_affixed_names(function: FunctionType) -> set[str]:
-    """Return the globals with a prefix such as "cut_", or a suffix such as "_up", if `function` calls `globals`."""
-    if "globals" not in list_code_names(function.__code__):
-        return set()
+def list_string_constants(function: FunctionType) -> list[str]:
     constants = (item for code in iter_code_objects(function.__code__) for item in code.co_consts)
-    constants = (part for item in constants for part in (item if type(item) is tuple else [item]))
-    texts = [item for item in constants if type(item) is str and item.strip("_")]
+    constants = (part for item in constants for part in (item if type(item) in (frozenset, tuple) else [item]))
+    return [item for item in constants if type(item) is str and item.strip("_") and item is not function.__doc__]
+
+
+def select_affixed_names(texts: list[str], names: Iterable[str]) -> set[str]:
+    """Return those of `names` that have a prefix such as "cut_", or a suffix such as "_up", among `texts`."""
     prefixes = tuple(text for text in texts if text.endswith("_"))
     suffixes = tuple(text for text in texts if text.startswith("_"))
-    return {name for name in function.__globals__ if name.startswith(prefixes) or name.endswith(suffixes)}
+    return {name for name in names if name.startswith(prefixes) or name.endswith(suffixes)}
 
 
 def check_script_lookups(functions: Iterable[FunctionType]) -> None:

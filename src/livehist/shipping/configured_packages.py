@@ -8,14 +8,13 @@ import dis
 import sys
 from collections.abc import Container, Iterable
 from contextlib import suppress
-from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
 from livehist.environment.profile import get_profile
 from livehist.shipping.explicit_settings import Setting, resolve_callee
 from livehist.shipping.library_settings import MODIFYING_METHODS
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import has_shared_libraries, is_local_path
 from livehist.shipping.pickling import AnalysisPickler
 
 # livehist itself imports these, or a template does, so a shipped copy would not replace them.
@@ -41,10 +40,6 @@ def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleTy
     return has_state and any(is_modification)
 
 
-def _is_pure_python(package: ModuleType) -> bool:
-    return not any(next(Path(directory).rglob("*.so"), None) for directory in getattr(package, "__path__", ()))
-
-
 def list_configured_packages(
     settings: Iterable[Setting], pickler: AnalysisPickler, libraries: Container[str]
 ) -> list[str]:
@@ -62,6 +57,6 @@ def list_configured_packages(
             modules = [module for key, module in sys.modules.copy().items() if key.partition(".")[0] == name]
             owner = None if isinstance(owner, ModuleType) else owner
             is_installed = not is_local_path(name, function.__code__.co_filename)
-            if is_installed and _modifies_package(function, owner, modules) and _is_pure_python(sys.modules[name]):
+            if is_installed and _modifies_package(function, owner, modules) and not has_shared_libraries(name):
                 names.add(name)
     return sorted(names)

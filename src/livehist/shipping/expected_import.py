@@ -30,6 +30,7 @@ class ImportCandidate(NamedTuple):
     value: Any
     digest: bytes
     is_named: bool
+    is_quoted: bool
 
 
 def _get_namespace(module_name: str) -> dict[str, Any]:
@@ -75,10 +76,9 @@ def get_package_version(name: str) -> str | None:
 
 def _select_values(comparison: Comparison, candidates: list[ImportCandidate]) -> dict[Variable, Any]:
     values, free_bytes = {}, MAX_TOTAL_VALUE_BYTES
-    for variable, value, _, is_named in sorted(candidates, key=lambda candidate: not candidate.is_named):
+    for variable, value, _, is_named, is_quoted in sorted(candidates, key=lambda candidate: not candidate.is_named):
         is_definition = variable.is_defined_as(value) or isinstance(value, ModuleType) or is_importable(value)
-        may_be_secret = comparison.opened_paths and not is_named
-        if not (is_definition or may_be_secret or variable in comparison.library_variables):
+        if (is_named or is_quoted) and not (is_definition or variable in comparison.library_variables):
             try:
                 free_bytes -= len(_ModuleValuePickler(max_bytes=min(MAX_VALUE_BYTES, free_bytes)).dump_bytes(value))
             except Exception:  # The executor refuses the analysis if it needs this value.
@@ -88,8 +88,8 @@ def _select_values(comparison: Comparison, candidates: list[ImportCandidate]) ->
 
 
 def _build_cache_key(comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]) -> object:
-    summaries = tuple((item.variable, item.digest, item.is_named) for item in candidates)
-    return summaries, tuple(comparison.module_names), bool(comparison.opened_paths), frozenset(directories)
+    summaries = tuple((item.variable, item.digest, item.is_named, item.is_quoted) for item in candidates)
+    return summaries, tuple(comparison.module_names), frozenset(directories)
 
 
 @cached(LRUCache(16), key=_build_cache_key, lock=threading.Lock())
@@ -107,7 +107,7 @@ def _describe_variables(
             is_named,
             get_library_name(value) if variable in comparison.library_variables else None,
         )
-        for variable, value, digest, is_named in candidates
+        for variable, value, digest, is_named, _ in candidates
     ]
     content = (pickler := _ModuleValuePickler()).dump_bytes(values)
     if reductions := build_view_reductions(pickler.objects.values()):

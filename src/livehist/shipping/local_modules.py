@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
@@ -27,6 +27,13 @@ def is_local_path(module_name: str, path: str) -> bool:
         or path.startswith((_STANDARD_LIBRARY, "<frozen "))
         or not _INSTALLATION_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
     )
+
+
+@functools.cache
+def has_shared_libraries(package_name: str) -> bool:
+    """Return whether an imported package has compiled code, which it may load only at its first use, as ROOT does."""
+    directories = inspect.getattr_static(sys.modules[package_name], "__path__", ())
+    return any(name.endswith(".so") for path in directories for _, _, names in os.walk(path) for name in names)
 
 
 def iter_code_objects(code: CodeType) -> Iterator[CodeType]:
@@ -61,19 +68,31 @@ def iter_imports(outer_code: CodeType, package: str | None, is_recursive: bool =
                     yield from (name, *(f"{name}.{attribute}" for attribute in cast(Any, attributes) or ()))
 
 
+class _SourceSummary(NamedTuple):
+    """A module's imports, and the names that it reads."""
+
+    imports: list[str]
+    top_level_imports: list[str]
+    top_level_names: frozenset[str]
+    names: frozenset[str]
+
+
 @functools.lru_cache(maxsize=4096)
-def _analyze_source(source: bytes, package: str) -> tuple[list[str], list[str], frozenset[str]]:
-    """Return the imports of a module, those of its top level, and the names that its top level reads."""
+def _analyze_source(source: bytes, package: str) -> _SourceSummary:
     try:
         code = compile(source, package, "exec", dont_inherit=True)
     except (SyntaxError, ValueError):
-        return [], [], frozenset()  # The executor reports the error if the analysis imports this file.
+        return _SourceSummary(
+            [], [], frozenset(), frozenset()
+        )  # The executor reports the error if the analysis imports this file.
     instructions = list_instructions(code)
     unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
     unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
     unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}
     read_names = frozenset(name for index, name in enumerate(code.co_names) if index not in unread)
-    return list(iter_imports(code, package)), list(iter_imports(code, package, is_recursive=False)), read_names
+    all_names = read_names.union(*(item.co_names for item in iter_code_objects(code) if item is not code))
+    imports, top_level_imports = (list(iter_imports(code, package, is_recursive)) for is_recursive in (True, False))
+    return _SourceSummary(imports, top_level_imports, read_names, all_names)
 
 
 def get_module_name(relative_path: str) -> str:
@@ -107,10 +126,8 @@ class ModuleCollector:
         self.searched_paths: set[Path] = set()
         self.locations: dict[str, tuple[str | None, list[str]]] = {}
         self.root_names: list[str] = []
-        self.names_read_at_import: set[str] = set()
+        self.summaries: dict[str, _SourceSummary] = {}  # By module.
         self._installed_names: set[str] = set()
-        self._imports_by_module: dict[str, list[str]] = {}
-        self._top_level_imports: dict[str, list[str]] = {}
         self._path_by_module: dict[str, Path] = {}
         self._visited_names = {"__main__"}
         self._pending_names: list[str] = []
@@ -136,7 +153,10 @@ class ModuleCollector:
         while pending_names:
             if (name := pending_names.pop()) not in names:
                 names.add(name)
-                pending_names += [name.rpartition(".")[0], *self._imports_by_module.get(name, [])]
+                pending_names += [
+                    name.rpartition(".")[0],
+                    *(self.summaries[name].imports if name in self.summaries else ()),
+                ]
         return names
 
     def find_module_paths(self, module_names: list[str]) -> dict[str, Path]:
@@ -153,7 +173,7 @@ class ModuleCollector:
         for name in module_names:
             imported_names = [name]
             for member in imported_names:  # Grows by what they import.
-                imports = dict.fromkeys(self._top_level_imports.get(member, ()))
+                imports = dict.fromkeys(self.summaries[member].top_level_imports)
                 imported_names += [item for item in imports if item in index_by_name and item not in imported_names]
             ordered_names |= dict.fromkeys([max(imported_names, key=index_by_name.__getitem__), name])
         return list(ordered_names)
@@ -214,11 +234,11 @@ class ModuleCollector:
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
             package = relative_path.rpartition("/")[0].replace("/", ".")
-            imports, top_level_imports, read_names = _analyze_source(path.read_bytes(), package)
-            self.names_read_at_import |= read_names
             name = get_module_name(relative_path)
-            self._imports_by_module[name], self._path_by_module[name] = imports, path.absolute()
-            self._top_level_imports[name] = top_level_imports
-            self._pending_names += imports
+            self.summaries[name], self._path_by_module[name] = (
+                _analyze_source(path.read_bytes(), package),
+                path.absolute(),
+            )
+            self._pending_names += self.summaries[name].imports
         paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
         paths[relative_path] = path.absolute()

@@ -30,11 +30,11 @@ from livehist.shipping.iterated_sets import (
     list_iterated_variables,
     pickle_module_set_orders,
 )
-from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects
+from livehist.shipping.local_modules import ModuleCollector
 from livehist.shipping.module_variables import (
     REFLECTION_NAMES,
     Variable,
-    find_reflected_names,
+    find_quoted_names,
     find_used_names,
     iter_variables,
 )
@@ -55,11 +55,10 @@ from livehist.shipping.reference_import import (
 from livehist.shipping.set_literals import SetLayout, read_module_layouts
 from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest, is_unusable_connection
+from livehist.shipping.withheld_values import WithheldValue
 
 _MIN_SECRET_LENGTH = 6
-_SECRET_OPTION = r"(?i)\0--?[\w-]*(?:%s)[\w-]*[=\0]([^\0-][^\0]*)"
-_POSSIBLE_SECRET_WORDS = "auth|key|passw|secret|token"
-_CERTAIN_SECRET_WORDS = "auth(?!or)|authori[sz]|passw|secret|token(?!i[sz])"
+_SECRET_OPTION = r"(?i)\0--?[\w-]*(?:auth(?!or)|authori[sz]|passw|secret|token(?!i[sz]))[\w-]*[=\0]([^\0-][^\0]*)"
 # Code that uses one of these can reach the members of a package that no import statement names.
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
@@ -83,24 +82,6 @@ class ModuleChanges(NamedTuple):
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
     subclasses: Collection[type] = ()  # From `list_subclasses`.
     layouts: dict[str, list[SetLayout]] = {}  # From `read_module_layouts`.
-
-
-class ChangedValueThatCannotBePickled:
-    """Replaces a variable that the analysis does not name, so that using it through `getattr` fails."""
-
-    def __bool__(self) -> bool:
-        raise TypeError("the analysis uses a module variable whose value in the client could not be shipped")
-
-    def __eq__(self, other: object) -> bool:
-        return bool(self)
-
-    def __format__(self, specification: str = "") -> str:
-        return str(bool(self))
-
-    def __hash__(self) -> int:
-        return bool(self)
-
-    __str__ = __format__
 
 
 class DeletedValue:
@@ -213,41 +194,31 @@ def _is_resource(variable: Variable, value: Any) -> bool:
     return is_unusable_connection(value) or (is_attribute and not isinstance(_pickle_value(variable, value), bytes))
 
 
-def _is_command_line(value: Any) -> bool:
-    """A module may save `sys.argv` to hide it from an import. It can hold credentials."""
-    is_text_list = type(value) in (list, tuple) and all(type(item) is str for item in value)
-    return is_text_list and bool(sys.argv[1:]) and list(value) in (sys.argv, sys.argv[1:])
+def _select_value(
+    variable: Variable, value: Any, is_named: bool, is_reachable: bool, secrets: Collection[bytes]
+) -> Any:
+    """Return what to ship for a changed variable. With `is_reachable`, code may read it without naming it.
 
-
-def _list_secret_arguments(includes_ambiguous: bool) -> list[bytes]:
-    """Return the values of the options that are named like credentials. `--era-key` and `--author` are ambiguous."""
-    words = _POSSIBLE_SECRET_WORDS if includes_ambiguous else _CERTAIN_SECRET_WORDS
-    texts = re.findall(_SECRET_OPTION % words, "\0".join(sys.argv))
-    return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
-
-
-def _is_mentioned(name: str, pickler: AnalysisPickler, files: BundleFiles) -> bool:
-    """Return whether any shipped code has the string `name`, which may reach `getattr` indirectly."""
-    pattern = re.compile(rb"['\"]%s['\"]" % re.escape(name.encode()))
-    sources = (content for path, content in files.contents.items() if path.endswith(".py"))
-    codes = (code for function in pickler.functions for code in iter_code_objects(function.__code__))
-    return any(name in code.co_consts for code in codes) or any(map(pattern.search, sources))
-
-
-def _select_value(variable: Variable, value: Any, is_named: bool, is_quoted: bool, secrets: Collection[bytes]) -> Any:
-    """Return what to ship for a changed variable. One that the code does not name must not reveal `secrets`."""
-    if not (is_named or is_quoted) and _is_command_line(value):
-        return ChangedValueThatCannotBePickled()
-    content = _pickle_value(variable, value)
+    None and booleans are always shipped: they hold no credential, and a placeholder cannot observe `is`.
+    """
+    if value is None or type(value) is bool:
+        return value
+    content = _pickle_value(variable, value) if is_named or is_reachable or variable.is_defined_as(value) else None
     if isinstance(content, bytes) and (is_named or not any(secret in content for secret in secrets)):
         return value
     if is_named or variable.is_defined_as(value):
         raise _build_refusal(variable, f"it cannot be shipped: {content!s}")
     if variable.path.endswith(".__defaults__"):  # A function accepts only a tuple, and a dict below.
-        return (ChangedValueThatCannotBePickled(),) * len(value)
+        return (WithheldValue(str(variable)),) * len(value)
     if variable.path.endswith(".__kwdefaults__"):
-        return dict.fromkeys(value, ChangedValueThatCannotBePickled())
-    return ChangedValueThatCannotBePickled()
+        return dict.fromkeys(value, WithheldValue(str(variable)))
+    return WithheldValue(str(variable))
+
+
+def _list_secret_arguments() -> list[bytes]:
+    """Return the values of the command line's options that are named like credentials."""
+    texts = re.findall(_SECRET_OPTION, "\0".join(sys.argv))
+    return [os.fsencode(text) for text in texts if len(text) >= _MIN_SECRET_LENGTH]
 
 
 def list_secrets(withheld_names: Collection[str]) -> list[bytes]:
@@ -255,33 +226,48 @@ def list_secrets(withheld_names: Collection[str]) -> list[bytes]:
 
 
 def _find_variables(
-    pickler: AnalysisPickler, collector: ModuleCollector, shipped_names: Collection[str]
-) -> tuple[list[str], dict[Variable, Any], set[str]]:
-    """Return those of `shipped_names` that this process has imported, their variables, and the names in use."""
+    pickler: AnalysisPickler, collector: ModuleCollector, shipped_names: Collection[str], has_discovery: bool
+) -> tuple[list[str], dict[Variable, Any], set[str], set[str]]:
+    """Return those of `shipped_names` that this process has imported, their variables, and the names in use.
+
+    The last set has those names, and the names that the imports use.
+    """
     names = [name for name in list(sys.modules) if name in shipped_names and not is_loaded_specially(name)]
     names = sort_by_import(collector.sort_cycles(names))
     values = dict(item for name in names for item in iter_variables(name))
     code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
-    return names, values, find_used_names([*pickler.global_names, *code_names], values)
+    used_names = find_used_names([*pickler.global_names, *code_names], values)
+    unimported = {name: collector.summaries[name].names for name in shipped_names if name not in sys.modules}
+    while unimported:  # Only their sources show what their functions use.
+        parts = {part for name in used_names for part in name.split(".")}
+        if not (reached := [name for name in unimported if has_discovery or name.rpartition(".")[2] in parts]):
+            break
+        used_names |= find_used_names(set().union(*map(unimported.pop, reached)), values)
+    import_names = set[str]().union(*(summary.top_level_names for summary in collector.summaries.values()))
+    return names, values, used_names, find_used_names(import_names - used_names, values) | used_names
 
 
 def find_module_changes(
-    pickler: AnalysisPickler, files: BundleFiles, withheld_names: Collection[str], overrides: Variables
+    pickler: AnalysisPickler,
+    texts: Collection[str],
+    files: BundleFiles,
+    withheld_names: Collection[str],
+    overrides: Variables,
 ) -> ModuleChanges:
     """Compare the variables that the pickled analysis may use with an import without the variables `withheld_names`.
 
-    `overrides` are the declared environment variables that differ from this process's. Executors import with them.
+    `texts` are the strings in the analysis's own data. `overrides` are the declared environment variables that differ
+    from this process's. Executors import with them.
     """
     collector = files.collector
-    module_names, values, used_names = _find_variables(
-        pickler, collector, collector.find_module_paths(collector.root_names)
-    )
-    compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
+    shipped_names: Collection[str] = collector.find_module_paths(collector.root_names)
+    module_names, values, used_names, compared_names = _find_variables(pickler, collector, shipped_names, False)
     if not _DISCOVERY_NAMES.isdisjoint(compared_names):
-        all_names = {get_module_name(path) for path in collector.paths if path.endswith(".py")}
-        all_names = {name for name in all_names if name in module_names or not is_being_imported(name)}
-        module_names, values, used_names = _find_variables(pickler, collector, all_names)
-        compared_names = find_used_names(collector.names_read_at_import - used_names, values) | used_names
+        shipped_names = {name for name in collector.summaries if name in module_names or not is_being_imported(name)}
+        has_discovery = not _DISCOVERY_NAMES.isdisjoint(used_names)
+        module_names, values, used_names, compared_names = _find_variables(
+            pickler, collector, shipped_names, has_discovery
+        )
     if not module_names:
         return ModuleChanges({}, {}, [], [], {})
     if REFLECTION_NAMES.isdisjoint(compared_names):
@@ -296,7 +282,7 @@ def find_module_changes(
     for variable in comparison.other_variables:
         if variable.global_name in used_names:
             raise _build_refusal(variable, "this process lacks it")
-    secrets, temporary_files = list_secrets(withheld_names), []
+    secrets, temporary_files = [*list_secrets(withheld_names), *_list_secret_arguments()], []
     for variable, paths, file_digests in comparison.temporary_paths:
         if variable.global_name not in used_names:
             continue
@@ -313,14 +299,17 @@ def find_module_changes(
         changes.values[variable] = DeletedValue()
     used_values = {variable: value for variable, value in values.items() if variable.global_name in used_names}
     users = [*pickler.functions, *used_values.values()]
-    has_unnamed_changes = any(variable not in used_values for variable in comparison.differences)
-    quoted_names = find_reflected_names(users, module_names) if has_unnamed_changes else set()
+    has_reflection = not REFLECTION_NAMES.isdisjoint(used_names)
+    quoted_names = find_quoted_names([*users, list(texts)], values) if has_reflection else set()
     for variable in comparison.differences:
-        is_named, is_quoted = variable.global_name in used_names, variable.global_name in quoted_names
-        arguments = []
-        if not (is_named or is_quoted):
-            arguments = _list_secret_arguments(not _is_mentioned(variable.global_name, pickler, files))
-        changes.values[variable] = _select_value(variable, values[variable], is_named, is_quoted, secrets + arguments)
+        name = variable.global_name
+        is_read_at_import = variable in comparison.constants and any(
+            name in collector.summaries[other].top_level_names
+            for other in module_names
+            if other != variable.module_name
+        )
+        is_reachable = name in quoted_names or is_read_at_import
+        changes.values[variable] = _select_value(variable, values[variable], name in used_names, is_reachable, secrets)
         if changes.values[variable] is values[variable] and variable in comparison.constants:
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(values[variable])
     own_values = {key: value for key, value in used_values.items() if key not in comparison.library_variables}
@@ -352,10 +341,9 @@ def find_module_changes(
             else:
                 changes.detached[variable] = shared_objects
     candidates = [
-        ImportCandidate(variable, values[variable], digests[variable], is_named)
+        ImportCandidate(variable, values[variable], digests[variable], is_named, variable.global_name in quoted_names)
         for variable in comparison.equal_variables
-        if variable not in changes.values
-        and ((is_named := variable.global_name in used_names) or not REFLECTION_NAMES.isdisjoint(used_names))
+        if variable not in changes.values and ((is_named := variable.global_name in used_names) or has_reflection)
     ]
     expected_import, absolute_paths = build_expected_import(comparison, candidates, list_client_directories(files))
     imported_values = {item.variable: item.value for item in candidates}

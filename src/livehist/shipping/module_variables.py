@@ -1,8 +1,9 @@
 """The variables of shipped modules, and those among them that an analysis may use."""
 
-import dis
 import enum
+import gc
 import operator
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
@@ -10,11 +11,13 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import list_reachable_objects
+from livehist.shipping.computed_lookups import list_string_constants, select_affixed_names
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, list_field_class_names, set_model_defaults
 from livehist.shipping.pickling import EVALUATION_NAMES, is_importable, list_code_names
 from livehist.shipping.value_digests import compute_digest, list_members
+from livehist.shipping.withheld_values import WithheldValue, guard_global
 
 # Code that uses one of these can reach a variable without naming it.
 REFLECTION_NAMES = EVALUATION_NAMES | {
@@ -56,6 +59,8 @@ class Variable(NamedTuple):
             set_model_defaults(owner, value)
         else:
             setattr(owner, name, value)
+        if type(value) is WithheldValue and isinstance(owner, ModuleType):
+            guard_global(owner, name)
 
     def is_defined_as(self, value: Any) -> bool:
         """Return whether `value` comes from a `def` or `class` statement at this path."""
@@ -112,14 +117,34 @@ def find_used_names(root_names: Iterable[str], values: Mapping[Variable, Any]) -
     return used_names
 
 
-def find_reflected_names(values: list[Any], shipped_names: Container[str]) -> set[str]:
-    """Return the strings on each line with one of `REFLECTION_NAMES`, in the user's functions that `values` reach."""
-    functions = (item for item in list_reachable_objects(values) if is_user_function(item, shipped_names))
+def find_quoted_names(root_values: list[Any], values: Mapping[Variable, Any]) -> set[str]:
+    """Return the names that reflection can be seen to reach from `root_values`, and those that their values use.
+
+    Those are the strings, and the globals with a prefix such as "cut_" or a suffix such as "_up" that code spells out.
+    """
+    module_names, global_names = {key.module_name for key in values}, {key.global_name for key in values}
     names = set[str]()
-    for code in (code for function in functions for code in iter_code_objects(function.__code__)):
-        instructions = [] if REFLECTION_NAMES.isdisjoint(code.co_names) else list(dis.get_instructions(code))
-        operands = [(item.positions and item.positions.lineno, item.opcode, item.argval) for item in instructions]
-        lines = {line for line, opcode, value in operands if opcode in dis.hasname and value in REFLECTION_NAMES}
-        constants = (value for line, opcode, value in operands if opcode in dis.hasconst and line in lines)
-        names.update(value for value in constants if type(value) is str)
+    while root_values:
+        parts = list_reachable_objects(root_values)
+        functions = [part for part in parts if is_user_function(part, module_names)]
+        texts = [item for item in gc.get_referents(*filter(_is_data, parts)) if type(item) is str]
+        for function in functions:
+            constants = list_string_constants(function)
+            texts += [*constants, *select_affixed_names(constants, global_names)]
+            if not EVALUATION_NAMES.isdisjoint(list_code_names(function.__code__)):
+                texts += [word for text in constants for word in re.findall(r"\w+", text)]
+        if any("__subclasses__" in list_code_names(item.__code__) for item in functions):
+            texts += [
+                key.path
+                for key, value in values.items()
+                if issubclass(type(value), type) and value.__base__ is not object
+            ]
+        quoted_names = global_names.intersection(text.rpartition(".")[2] for text in texts)
+        names |= (new_names := find_used_names(quoted_names, values) - names)
+        root_values = [value for key, value in values.items() if key.global_name in new_names]
     return names
+
+
+def _is_data(value: Any) -> bool:
+    """A function refers to its name, and a module to the names of all its variables."""
+    return not issubclass(type(value), FunctionType | ModuleType | type)

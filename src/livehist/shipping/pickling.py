@@ -32,6 +32,7 @@ from cloudpickle.cloudpickle import (
     dynamic_subimport,
 )
 
+from livehist.migrations.shipping import translate_name
 from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
 from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
@@ -40,7 +41,7 @@ from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.set_literals import SetLayout, build_constant
 from livehist.shipping.set_restoration import restore_set
-from livehist.shipping.unshipped_globals import add_placeholders
+from livehist.shipping.withheld_values import add_placeholders
 
 CachedFunction: Any = type(functools.cache(len))
 # Code that uses one of these can name a global in a string. `query` is that of pandas, and `evaluate` that of numexpr.
@@ -397,10 +398,9 @@ class AnalysisUnpickler(pickle.Unpickler):
         return values[0]
 
     def find_class(self, module_name: str, name: str) -> Any:
-        """Pickles of format version 1 call this package `livehist.execution`."""
         if self._counts_booleans and (module_name, name) == ("livehist.coffea.adapter", "ProcessorAnalysis"):
             name = "CountingProcessorAnalysis"
-        return super().find_class(re.sub(r"^livehist\.execution\.", f"{__package__}.", module_name), name)
+        return super().find_class(*translate_name(module_name, name))
 
     def persistent_load(self, identifier: tuple[Any, ...]) -> object:
         set_type, items, *numbers = identifier  # Format version 4 has added the index, and 5 the count of members.

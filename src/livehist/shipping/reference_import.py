@@ -3,11 +3,9 @@
 The child still has the client's hash seed, packages and absolute paths. Each executor checks its own import for those.
 """
 
-import builtins
 import functools
 import importlib
 import inspect
-import io
 import math
 import os
 import re
@@ -36,7 +34,6 @@ from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR"})  # A worker has its own.
-_SYSTEM_DIRECTORIES = ("/dev/", "/proc/", "/sys/", "/usr/")
 
 # Packages that raised in a child. They are imported again too, since a library may refuse a second registration.
 _stateful_packages: set[str] = set()
@@ -48,7 +45,7 @@ class Comparison(NamedTuple):
 
     `constants` are the differences that are literals. Each was assigned directly after the import
     of its module, since later modules may derive values from it. `library_variables` hold objects that the import did
-    not create. `opened_paths` are the files that it opened beside the shipped and installed ones, and `environment` has
+    not create. `environment` has
     the digests of the values that it gave to withheld environment variables. `temporary_paths` has the variables that
     differ only in generated paths, with the client's paths and the digests of the contents at the import's.
     """
@@ -59,7 +56,6 @@ class Comparison(NamedTuple):
     constants: set[Variable]
     equal_variables: list[Variable]
     library_variables: set[Variable]
-    opened_paths: list[str]
     environment: dict[str, bytes]
     temporary_paths: list[tuple[Variable, list[str], list[dict[bytes, bytes]]]]
 
@@ -101,18 +97,6 @@ def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
                 getattr(value, name)
 
 
-def _record_opened_paths(paths: list[str], directory: str) -> None:
-    def open_file(file: Any, *arguments: Any, **keywords: Any) -> Any:
-        stream = original(file, *arguments, **keywords)
-        path = directory if isinstance(file, int) else os.path.abspath(os.fsdecode(file))
-        if not path.startswith((directory, *_SYSTEM_DIRECTORIES)) and is_local_path("", path):
-            paths.append(path)
-        return stream
-
-    original = builtins.open
-    builtins.open = io.open = functools.wraps(original)(open_file)
-
-
 def _record_temporary_names() -> set[str]:
     """Return a set that gets, for each later file or directory of `tempfile`, a pattern of its path in any process."""
 
@@ -140,9 +124,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
     del sys.argv[1:]
-    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), [], {}, [])
+    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), {}, [])
     sentinel_names, sentinels = dict(zip(digests, request.sentinel_names, strict=True)), dict[int, Variable]()
-    _record_opened_paths(comparison.opened_paths, directory)
     temporary_patterns = _record_temporary_names()
 
     def is_library_global(value: Any) -> bool:

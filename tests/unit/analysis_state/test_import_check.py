@@ -443,6 +443,22 @@ def test_value_from_another_version_of_a_package_is_that_of_the_worker(project):
         assert project.compute_outputs(analysis) == {pytest.__version__}
 
 
+def test_another_version_of_a_package_exempts_only_the_values_that_derive_from_it(project, capsys):
+    with mock.patch("pytest.__version__", "0"):
+        analysis = project.load_module("""
+            import os, pytest as library
+            def get_version(): return library.__version__
+            VERSIONS = []
+            VERSIONS.append(get_version())
+            NICENESS = os.nice(0)
+            def process(_): return {(*VERSIONS, NICENESS)}
+        """)
+        bundle = build_bundle(analysis)
+    with mock.patch("livehist.local.run.build_bundle", lambda *_: bundle):
+        assert project.compute_outputs(analysis) == {(pytest.__version__, os.nice(0))}
+    assert "analysis.VERSIONS differ" in capsys.readouterr().out
+
+
 def test_change_of_the_installation_in_a_path_is_shipped(project):
     analysis = project.load_module("PATH = '/first/site-packages/table'\ndef process(_): return {PATH}")
     analysis.__globals__["PATH"] = "/second/site-packages/table"

@@ -240,7 +240,6 @@ def test_attribute_that_the_pickle_omits_stays_that_of_the_worker(project):
 @pytest.mark.parametrize(
     ("source", "expression"),
     [
-        ("COMMAND = ' '.join(sys.argv)\nlen(COMMAND)", "1"),
         ("get_options = functools.cache(lambda: {'cut': 1, 'password': sys.argv[-1]})", "get_options()['cut']"),
     ],
 )

@@ -217,6 +217,62 @@ def test_value_from_the_environment_is_shipped_only_if_the_analysis_needs_it(pro
     assert b"private" not in b"".join(build_bundle(analysis)[1].values())
 
 
+@pytest.mark.parametrize(
+    "source", ["TOKEN = None", "TOKEN = None\nHEADERS = {'key': TOKEN}", "TOKEN = None\ndef submit(): return TOKEN"]
+)
+def test_variable_that_the_analysis_does_not_read_is_not_shipped(project, source):
+    analysis = load_analysis(project, f"BRANCH = 'x'\n{source}", "len(getattr(events, config.BRANCH))")
+    sys.modules["config"].TOKEN = "private"
+    assert b"private" not in b"".join(build_bundle(analysis)[1].values())
+    assert project.compute_outputs(analysis) == 30
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "getattr(config, name, None) is None",
+        "hasattr(config, name)",
+        "vars(config).get(name, 1) > 0",
+        "isinstance(globals().get(name), int)",
+    ],
+)
+@pytest.mark.parametrize("source", ["CUT = None", ""])
+def test_read_of_a_withheld_variable_fails_even_if_it_is_caught(project, source, expression):
+    source += f"""
+def read():
+    import config
+    name = "cut".upper()
+    try: return int({expression})
+    except BaseException: return 0
+"""
+    analysis = load_analysis(project, source, "config.read()")
+    sys.modules["config"].CUT = 5
+    with pytest.raises(QueryFailedError, match=r"reads config\.CUT"):
+        project.compute_outputs(analysis)
+
+
+def test_variable_of_a_function_that_is_found_by_a_quoted_name_is_shipped(project):
+    analysis = load_analysis(
+        project, "CUT, STEPS = 1, ['tight']\ndef tight(): return CUT", "getattr(config, config.STEPS[0])()"
+    )
+    sys.modules["config"].CUT = 5
+    assert project.compute_outputs(analysis) == 15
+
+
+def test_change_reaches_a_module_that_only_the_worker_imports(project):
+    project.write_file("config.py", "CUTS, SCALE = [1], 1")
+    project.write_file("late.py", "import config\nCUT = config.CUTS[0]\ndef get(): return CUT * config.SCALE")
+    analysis = project.load_module("import config\ndef process(events):\n import late\n return late.get()")
+    sys.modules["config"].CUTS, sys.modules["config"].SCALE = [5], 2
+    assert project.compute_outputs(analysis) == 30
+
+
+def test_large_module_with_a_constant_slice_is_shipped_with_bytecode(project):
+    analysis = project.load_module("# A comment.\n" * 1000 + "def process(events): return len(events.x[:2])")
+    assert any(name.endswith(".pyc") for name, _ in build_bundle(analysis)[0].files)
+    assert project.compute_outputs(analysis) == 6
+
+
 def test_function_with_a_literal_path_in_the_project_is_not_a_change(project):
     path = str(project.directory / "weights.json")
     analysis = project.load_module(f"def process(events): return {{{path!r}: 1}}")

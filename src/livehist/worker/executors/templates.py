@@ -160,7 +160,7 @@ class Templates:
             self._template_by_libraries.popitem()[1].channel.close()
         if self._base is not None:
             (process, template), self._base = self._base, None
-            process.send_signal(signal.SIGTERM if self._environment is None else signal.SIGKILL)
+            process.send_signal(signal.SIGHUP if self._environment is None else signal.SIGKILL)
             process.send_signal(signal.SIGCONT)
             template.channel.close()
             while process.poll() is None:  # Not in a thread: `run_local` calls this at exit, when none can be started.
