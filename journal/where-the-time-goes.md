@@ -69,3 +69,11 @@ Each worker wrote 14 MB/s, and its daemon took 15% of the core.
 | 480 workers have a tail of 40 s or more. | Move a slow worker's chunks to the other replica, and do no background work for data that is read once. |
 | Short queries mostly wait. | Fewer round trips, and a merge whose steps overlap |
 | Default clients collapse the cluster. | Clients adopt the workers' hash seed. |
+
+## Questions that need separate machines
+
+1. With chunks that are divided by their bytes and with the new reads, how near is the full-size query to the bare loop on workers that really have
+   one core, 4 GiB and a disk of their own, and what takes the rest? On one machine, the files stay in the page cache, the kernel never has to reclaim
+   memory, and all workers share one disk. Twelve workers are the fewest that give six sites a neighbor each.
+2. Does open traffic from 45 default processes complete on 60 workers, and what do its queries wait for? Those processes and workers do not fit on one
+   machine's cores together.
