@@ -114,7 +114,7 @@ async def compare_readers(directory, roots, options):
     print("| Format | Clusters | Storage | Peer | livehist, first | livehist, edited |\n" + "| --- " * 6 + "|")
     cache = ColumnCache(1, directory / "columns", CACHE_BYTES)
     async with start_pool(directory / "scratch", roots, column_cache=cache) as pool:
-        pool._reads.schedule_transcoding = lambda *_: None  # It starts after a run, and would slow the next one.
+        pool._reads.idle_queue.add_task = lambda _: None  # It starts after a run, and would slow the next one.
         for file_format, cluster_count in itertools.product(options.formats, options.clusters):
             name = f"{file_format}-{cluster_count}"
             write_file(directory / "data" / name, file_format, cluster_count, options.events)

@@ -137,7 +137,7 @@ class ComposedColumns(ChunkColumns):
                 if part.file.alignment is None:
                     self._unchecked_friends.add(part.name)
                     part_index = cache.upgrade_index(source, part.file, part_index)
-                part_fetcher = BlockFetcher(source, part_index, frozenset(), ())
+                part_fetcher = BlockFetcher(source, part_index, part.file.size)
                 reader = _EntryReader(part.file, part_index, part_fetcher, cache, entries[first:end] - part.start)
                 self._readers_by_friend[part.name].append(reader)
         indexes = {

@@ -1,8 +1,9 @@
 """The entry point for reading chunks."""
 
+import itertools
 import time
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Container, Hashable
 
 import awkward as ak
 import numpy as np
@@ -12,16 +13,16 @@ from livehist.events.cache.file_cache import FileCache, get_file_key
 from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import ComposedColumns, OpenFriend
 from livehist.events.decoding.baskets import compute_offsets
-from livehist.events.fetcher import MAX_PREDICTED_BYTES, BlockFetcher, get_direct_source, list_file_ranges
-from livehist.events.index.block_ranges import BlockRange
-from livehist.events.index.file_index import FileIndex
-from livehist.events.index.planning import limit_ranges, plan_prediction
+from livehist.events.fetcher import BlockFetcher
+from livehist.events.index.block_ranges import BlockRange, is_shared
+from livehist.events.index.planning import plan_prediction
 from livehist.events.partitions import build_partition_values
 from livehist.events.sources import Source, is_local
-from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.model.files import ColumnPrediction, FileRecord, ReadHints
 from livehist.model.partitions import PartitionTypes
 
 MAX_READAHEAD_COUNT = 16
+MIN_READAHEAD_BYTES = 32 << 20  # Beyond the next chunk to be opened.
 USAGE_HISTORY_LENGTH = 4
 
 
@@ -31,16 +32,31 @@ def warm_up() -> None:
     ak.Array(ak.contents.ListOffsetArray(offsets, ak.contents.NumpyArray(np.zeros(1))))
 
 
+def _is_kept(block_range: BlockRange, start: int, stop: int) -> bool:
+    return block_range.stream.is_paged or is_shared(block_range.start, block_range.stop, start, stop)
+
+
 class EventReader:
     """Reads the chunks of one executor. It predicts that a chunk needs the branches that the last few chunks used."""
 
     def __init__(self, requires_titles: bool = False) -> None:
         self._cache = FileCache(requires_titles)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
-        self._readaheads: dict[Hashable, tuple[FileIndex, list[BlockRange]]] = {}
+        self._guessed_names = frozenset[str]()
+        self._prefetches: dict[tuple[Hashable, int, int], BlockFetcher] = {}
+        self._last_plan: tuple[Hashable, int, Container[BlockRange]] = None, 0, ()  # With its file key and its stop.
 
     def predict_names(self) -> frozenset[str]:
         return frozenset().union(*self._usage_history)
+
+    def start_run(self, hints: ReadHints) -> None:
+        if hints.is_guess:
+            self._guessed_names = hints.names
+        elif not any(self._usage_history):
+            self._usage_history.append(set(hints.names))
+
+    def finish_run(self) -> None:
+        self._prefetches.clear()
 
     def open_chunk(
         self,
@@ -58,15 +74,16 @@ class EventReader:
         """
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
-        readahead = self._readaheads.pop((get_file_key(file), start, stop), None) if is_local(source) else None
+        fetcher = self._prefetches.pop((get_file_key(file), start, stop), None)
         start_time = time.perf_counter()
-        index, requested_ranges = readahead or (self._cache.load_index(source, file), [])
-        index = self._cache.add_titles(source, file, index)
+        if fetcher is None or fetcher.source is not source:
+            fetcher = BlockFetcher(source, self._cache.load_index(source, file), file.size)
+        index = self._cache.add_titles(source, file, fetcher.index)
         if any(part.file.alignment is None for part in file.friends):
             index = self._cache.upgrade_index(source, file, index)
-        prediction = ColumnPrediction(self.predict_names(), start, stop)
-        fetcher = BlockFetcher(source, index, prediction.names, requested_ranges)
         fetcher.read_seconds += time.perf_counter() - start_time
+        prediction = self._start_reads(fetcher, file, start, stop)
+        fetcher.advance_prefetch()
         used_names: set[str] = set()
         self._usage_history.append(used_names)
         partitions = {} if partition_types is None else build_partition_values(file, index, partition_types)
@@ -74,16 +91,34 @@ class EventReader:
             return ComposedColumns(file, prediction, index, fetcher, self._cache, used_names, open_friend, partitions)
         return ChunkColumns(file, prediction, index, fetcher, self._cache, used_names)
 
-    def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> None:
-        """Have the kernel read the predicted baskets of a local chunk. The daemon prefetches all other chunks."""
-        if not is_local(source) or (index := self._cache.find_index(source, file)) is None:
-            return
-        block_ranges: list[BlockRange] = []
-        if get_direct_source(source, index):
-            prediction = ColumnPrediction(self.predict_names(), start, stop)
-            predicted_ranges = plan_prediction(index, prediction, self._cache.get_spans(file))
-            block_ranges += limit_ranges(predicted_ranges, MAX_PREDICTED_BYTES)
-            source.start_readahead(list_file_ranges(block_ranges))
-        self._readaheads[get_file_key(file), start, stop] = index, block_ranges
-        if len(self._readaheads) > MAX_READAHEAD_COUNT:
-            del self._readaheads[next(iter(self._readaheads))]
+    def prefetch(self, source: Source, file: FileRecord, start: int, stop: int) -> bool:
+        """Start to read the predicted branches of a later `open_chunk`. Return whether a further chunk is welcome.
+
+        Reads run in the order of their start. The daemon prefetches the chunks that it caches.
+        """
+        if (key := (get_file_key(file), start, stop)) not in self._prefetches:
+            if source.read_cached_blocks and not is_local(source):
+                return False
+            if (index := self._cache.find_index(source, file)) is None:
+                return False
+            self._prefetches[key] = fetcher = BlockFetcher(source, index, file.size)
+            self._start_reads(fetcher, file, start, stop)
+            if len(self._prefetches) > MAX_READAHEAD_COUNT:
+                del self._prefetches[next(iter(self._prefetches))]
+        later_fetchers = itertools.islice(self._prefetches.values(), 1, None)
+        return sum(fetcher.started_bytes for fetcher in later_fetchers) < MIN_READAHEAD_BYTES
+
+    def _start_reads(self, fetcher: BlockFetcher, file: FileRecord, start: int, stop: int) -> ColumnPrediction:
+        """A wrong guess costs more than it can save on a path, whose reads have no round trip."""
+        fetcher.predicted_names = names = frozenset() if file.entries else self.predict_names()
+        if is_guess := not (names or file.entries or fetcher.uses_cache or is_local(fetcher.source)):
+            names = self._guessed_names
+        if new_names := names - fetcher.planned_names:
+            plan = plan_prediction(fetcher.index, ColumnPrediction(new_names, start, stop), self._cache.get_spans(file))
+            file_key, last_stop, last_plan = self._last_plan
+            self._last_plan = get_file_key(file), stop, set(plan)
+            if (file_key, last_stop) == (get_file_key(file), start):  # The previous chunk will keep what they share.
+                plan = [item for item in plan if not (item in last_plan and _is_kept(item, start, stop))]
+            fetcher.predict_blocks(plan, is_guess)
+            fetcher.planned_names |= new_names
+        return ColumnPrediction(fetcher.predicted_names, start, stop)

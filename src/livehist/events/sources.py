@@ -6,9 +6,12 @@ import math
 import os
 import time
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Protocol, TypeGuard
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, FileHandle, ReadRanges, StaleHandleError, get_backend
@@ -53,10 +56,25 @@ _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
 
 
+ReadResult = tuple[NDArray[np.uint8], NDArray[np.int64]]  # A buffer, and the position of each range in it.
+
+
+class PendingRead(Protocol):
+    def wait_for_result(self) -> ReadResult | None:
+        """Return None if the ranges have to be read again with `read_ranges`, or raise `ReadError`."""
+
+
+StartRangesRead = Callable[[NDArray[np.int64]], PendingRead | None]  # Takes rows of (offset, size) within the file.
+
+
 class Source(Protocol):
-    """One replica of a registered file. It has `read_cached_blocks` if a daemon can serve its block ranges."""
+    """One replica of a registered file.
+
+    It has `read_cached_blocks` if a daemon can serve its block ranges, and `start_read` if it can have them read.
+    """
 
     read_cached_blocks: ReadCachedBlocks | None
+    start_read: StartRangesRead | None
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the bytes of each (offset, size), or raise `ReadError`."""
@@ -103,7 +121,9 @@ class FileSource:
     """
 
     read_cached_blocks: ReadCachedBlocks | None = None
-    has_cached_blocks = False
+    start_read: StartRangesRead | None = None
+    has_cached_blocks = is_reused = False  # See `ReadHints`.
+    track_read: AbstractContextManager[None] = nullcontext()  # Entered while the caller waits for the storage.
 
     def __init__(
         self,
@@ -348,10 +368,6 @@ class FileSource:
         except StaleHandleError:
             self._reopen_file()
         return self.handle.read_ranges(ranges)
-
-    def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
-        assert isinstance(self.handle, LocalFile)
-        self.handle.start_readahead(ranges)
 
     def read_index(self) -> Buffer | None:
         return self.identity.index if _decode_index(self.identity) else None

@@ -7,17 +7,16 @@ from contextlib import contextmanager
 from typing import Any
 
 import numba
-from llvmlite import ir
 from numba.core.types import CompileResultWAP, CPointer, int64
-from numba.extending import intrinsic
 from numpy._core._multiarray_umath import _ARRAY_API
+
+from livehist.system.native_calls import call_address
 
 _SET_HANDLER_INDEX, _GET_HANDLER_INDEX = 304, 305  # In numpy's table of C functions.
 _CAPSULE_NAME = b"mem_handler"
 # The items of the handler's context. All but the first are addresses of functions.
 _MIN_BYTES, _CALLBACK, _DEFAULT_MALLOC, _DEFAULT_CALLOC = range(4)
 
-_define_intrinsic: Any = intrinsic
 _compile_c_function: Any = functools.partial(numba.njit, cache=True, no_cfunc_wrapper=False)
 
 
@@ -31,31 +30,19 @@ class _Handler(ctypes.Structure):
     )
 
 
-@_define_intrinsic
-def _call_address(_typing_context: Any, address: Any, arguments: Any) -> Any:
-    """Call the C function at `address`. Its result and the items of the tuple `arguments` have 64 bits."""
-
-    def generate_call(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        function_type = ir.FunctionType(ir.IntType(64), [ir.IntType(64)] * len(arguments))
-        items = [builder.extract_value(values[1], index) for index in range(len(arguments))]
-        return builder.call(builder.inttoptr(values[0], function_type.as_pointer()), items)
-
-    return int64(address, arguments), generate_call
-
-
 @_compile_c_function(int64(CPointer(int64), int64))
 def _allocate_bytes(context: Any, size: int) -> Any:
-    if size >= context[_MIN_BYTES] and _call_address(context[_CALLBACK], (size,)) == size:
+    if size >= context[_MIN_BYTES] and call_address(context[_CALLBACK], (size,)) == size:
         return 0
-    return _call_address(context[_DEFAULT_MALLOC], (0, size))
+    return call_address(context[_DEFAULT_MALLOC], (0, size))
 
 
 @_compile_c_function(int64(CPointer(int64), int64, int64))
 def _allocate_zeros(context: Any, item_count: int, item_size: int) -> Any:
     size = item_count * item_size
-    if size >= context[_MIN_BYTES] and _call_address(context[_CALLBACK], (size,)) == size:
+    if size >= context[_MIN_BYTES] and call_address(context[_CALLBACK], (size,)) == size:
         return 0
-    return _call_address(context[_DEFAULT_CALLOC], (0, item_count, item_size))
+    return call_address(context[_DEFAULT_CALLOC], (0, item_count, item_size))
 
 
 def _get_function_address(dispatcher: Any) -> Any:

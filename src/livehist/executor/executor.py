@@ -60,6 +60,7 @@ from livehist.system.linux import libc
 REQUEST_TYPES: Any = RunSpec | TrimHeap
 # Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
 _BATCH_SECONDS = 0.02
+_MIN_REMOTE_BATCH_LENGTH = 4  # Their round trips overlap.
 
 
 class _UnreadableChunkError(BaseException):
@@ -132,6 +133,7 @@ class Executor:
             if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunSpec):
                 self._execute_run(request, channel)
             else:
+                self._read_channel.buffer.close()
                 gc.collect()
                 libc.malloc_trim(0)
 
@@ -142,6 +144,7 @@ class Executor:
             sys.stdin = ConsoleInput(self._read_channel)
         total, report = RunSum(spec.job.metadata_by_dataset), RunReport([], Usage())
         self._sources = RunSources(spec, self._read_channel, self._status)
+        self._reader.start_run(spec.hints)
         self._prefetched_position = 0
         for position, chunk in enumerate(spec.chunks):
             started_at = time.monotonic()
@@ -152,8 +155,7 @@ class Executor:
             report.usage.chunk_count += 1
             if position >= self._prefetched_position:
                 self._sources.close_other_files(position)
-                if self._chunk_seconds < math.inf:  # The reader can predict the columns.
-                    self._prefetch_batch(spec, position)
+                self._prefetch_batch(spec, position)
             if failure := self._run_chunk(spec, position, total, report.usage):
                 report.failures.append(failure)
                 if failure.kind.ends_run:
@@ -161,6 +163,7 @@ class Executor:
             else:
                 self._chunk_seconds = time.monotonic() - started_at
         self._collect_garbage()
+        self._reader.finish_run()
         self._sources.close()
         libraries = list_imported_libraries() - self._preloaded_libraries
         report = msgspec.structs.replace(report, column_names=self._reader.predict_names(), libraries=libraries)
@@ -265,16 +268,20 @@ class Executor:
                 raise _UnreadableChunkError(columns.read_error)
 
     def _prefetch_batch(self, spec: RunSpec, position: int) -> None:
-        """Prefetch the chunk after `position`, and further local ones if chunks are short."""
+        """Start the reads of the chunk at `position` and of the next, and of further ones if chunks are short."""
         deadline = time.monotonic() + _BATCH_SECONDS
-        for count, chunk in enumerate(spec.chunks[position + 1 : position + MAX_READAHEAD_COUNT], start=1):
-            with suppress(ReadError):  # That chunk reports it.
-                source = self._sources.select_source(position + count)
-                if count > 1 and not is_local(source):
-                    return
-                self._reader.prefetch(source, chunk.file, chunk.start, chunk.stop)
+        if not self._reader.predict_names():
+            return
+        for count, chunk in enumerate(spec.chunks[position : position + MAX_READAHEAD_COUNT]):
             self._prefetched_position = position + count
-            if time.monotonic() + count * self._chunk_seconds > deadline:
+            try:
+                source = self._sources.select_source(position + count)
+                if not self._reader.prefetch(source, chunk.file, chunk.start, chunk.stop):
+                    return
+            except ReadError:  # That chunk reports it.
+                return
+            is_long = count >= (1 if is_local(source) else _MIN_REMOTE_BATCH_LENGTH)
+            if is_long and time.monotonic() + count * self._chunk_seconds > deadline:
                 return
 
     def _analyze_part(

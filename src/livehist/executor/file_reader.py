@@ -21,11 +21,11 @@ from typing import Any
 from cachetools import TTLCache, cached
 from msgspec import Struct
 
-from livehist.errors import LivehistError
+from livehist.errors import LivehistError, ReadError
 from livehist.events.backends.interface import ByteRange, get_backend
 from livehist.events.backends.retries import disable_retries
 from livehist.events.cache.transcoding import transcode_blocks
-from livehist.events.index.block_ranges import BlockRange, split_content
+from livehist.events.index.block_ranges import BlockRange, split_content, split_ranges, unpack_ranges
 from livehist.events.sources import FileSource, open_source
 from livehist.executor.protocol import FileLocation, ReadReply
 from livehist.model.codec import Buffer
@@ -34,7 +34,7 @@ from livehist.system import isolation
 from livehist.system.anonymous_access import Confinement
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
-from livehist.system.linux import set_parent_death_signal
+from livehist.system.linux import set_parent_death_signal, write_buffers
 from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
@@ -61,6 +61,14 @@ class ReadFileRanges(Struct, frozen=True, array_like=True, tag=True):
     ranges: list[ByteRange]
 
 
+class CopyFileRanges(Struct, frozen=True, array_like=True, tag=True):
+    """Like `StartRead`. The call has a second descriptor, that of the buffer."""
+
+    opening: OpenFile
+    extents: bytes
+    buffer_offset: int
+
+
 class TranscodeBlocks(Struct, frozen=True, array_like=True, tag=True):
     """The payload has the stored blocks. See `transcode_blocks`."""
 
@@ -68,7 +76,7 @@ class TranscodeBlocks(Struct, frozen=True, array_like=True, tag=True):
     requires_speedup: bool = False
 
 
-_REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | TranscodeBlocks
+_REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | CopyFileRanges | TranscodeBlocks
 _sources: TTLCache[OpenFile, FileSource] = TTLCache(MAX_OPEN_FILE_COUNT, MAX_OPEN_SECONDS)
 _sources_condition = threading.Condition()
 
@@ -87,12 +95,26 @@ def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
     return source
 
 
-def _execute_request(channel: BlockingChannel) -> list[Buffer]:
+def _copy_ranges(source: FileSource, request: CopyFileRanges, buffer_descriptor: int) -> None:
+    """An attempt that has timed out may still receive bytes, so only those that a read has returned are copied."""
+    offset = request.buffer_offset
+    for ranges in split_ranges(unpack_ranges(request.extents)):
+        buffers = source.read_ranges(ranges)
+        try:
+            offset = write_buffers(buffer_descriptor, buffers, offset)
+        except OSError as error:
+            raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
+
+
+def _execute_request(channel: BlockingChannel, buffer_descriptors: list[int]) -> list[Buffer]:
     request, payload = channel.receive(_REQUEST_TYPES)
     if isinstance(request, TranscodeBlocks):
         stored = split_content(payload, (block_range.byte_count for block_range in request.block_ranges))
         return transcode_blocks(request.block_ranges, stored, request.requires_speedup)
     source = _open_file(request.opening, channel)
+    if isinstance(request, CopyFileRanges):
+        _copy_ranges(source, request, *buffer_descriptors)
+        return []
     if isinstance(request, ReadFileRanges):
         return [b"".join(source.read_ranges(request.ranges))]
     if (index := source.read_index()) is None and request.opening.location.index_directory:
@@ -101,13 +123,17 @@ def _execute_request(channel: BlockingChannel) -> list[Buffer]:
     return [index or b""]
 
 
-def _serve_call(channel: BlockingChannel) -> None:
+def _serve_call(channel_descriptor: int, *buffer_descriptors: int) -> None:
+    channel = BlockingChannel(channel_descriptor)
     with channel.socket, suppress(ConnectionError):
         try:
-            buffers = _execute_request(channel)
+            buffers = _execute_request(channel, list(buffer_descriptors))
             channel.send(ReadReply(sizes=tuple(map(len, buffers))), buffers)
         except LivehistError as error:
             channel.send(ReadReply(str(error)))
+        finally:
+            for descriptor in buffer_descriptors:
+                os.close(descriptor)
 
 
 def _serve_daemon(connection: socket.socket) -> None:
@@ -115,8 +141,8 @@ def _serve_daemon(connection: socket.socket) -> None:
         if not select.select([connection], [], [], MAX_OPEN_SECONDS)[0]:
             with _sources_condition:
                 _sources.expire()
-        elif descriptors := socket.recv_fds(connection, 1, 1)[1]:
-            threading.Thread(target=_serve_call, args=(BlockingChannel(descriptors[0]),)).start()
+        elif descriptors := socket.recv_fds(connection, 1, 2)[1]:
+            threading.Thread(target=_serve_call, args=descriptors).start()
         else:
             return
 

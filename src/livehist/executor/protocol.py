@@ -10,6 +10,7 @@ from livehist.events.index.block_ranges import BlockRequest
 from livehist.events.index.file_index import FileIndex
 from livehist.model.chunks import Chunk
 from livehist.model.derived import ColumnNotes, Encoding, Target
+from livehist.model.files import ReadHints
 from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, Job, Usage
 from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
@@ -123,8 +124,6 @@ class FileLocation(Struct, frozen=True, array_like=True):
 
     location: str
     index_directory: str | None
-    uses_column_cache: bool = False  # For the LZMA block ranges of a path.
-    has_cached_blocks: bool = False  # Whether the chunk's block ranges are worth requesting whatever their codec.
     has_failed_slowly: bool = False  # See `Chunk`.
 
 
@@ -135,6 +134,7 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     chunks: list[Chunk]
     locations: list[FileLocation | None]
     part_index: int | None = None  # If the only chunk is a part that the daemon has split off. It is run whole.
+    hints: ReadHints = ReadHints()
 
     def get_chunk(self, position: int) -> Chunk:
         """`position` may come from an executor."""

@@ -8,17 +8,23 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.index.block_ranges import MAX_RANGE_COUNT, MAX_REQUEST_BYTES, BlockRequest, split_content
-from livehist.events.sources import FileSource, ReadCachedBlocks, Source
+from livehist.events.decoding.kernels import merge_ranges
+from livehist.events.index.block_ranges import BlockRequest, split_content, split_ranges
+from livehist.events.sources import FileSource, PendingRead, ReadCachedBlocks, Source, StartRangesRead
 from livehist.executor.protocol import FileLocation, FileRequest, ReadRemote, ReadReply, RunSpec, SealFile, SharedStatus
+from livehist.executor.read_buffer import AwaitRead, CloseBuffer, OpenBuffer, ReadBuffer, StartRead
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
+
+_MAX_GAP_BYTES = 512  # Fewer bytes cost less than another element of a vector read.
 
 
 class _ReadTracker:
@@ -40,21 +46,6 @@ class _ReadTracker:
             self._on_change()
 
 
-def _split_ranges(ranges: Sequence[ByteRange]) -> Iterator[list[ByteRange]]:
-    """Yield groups within the limits of one request that hold the bytes of `ranges` in order."""
-    group: list[ByteRange] = []
-    free_bytes = MAX_REQUEST_BYTES
-    for offset, size in ranges:
-        while size > 0:
-            if free_bytes == 0 or len(group) == MAX_RANGE_COUNT:
-                yield group
-                group, free_bytes = [], MAX_REQUEST_BYTES
-            part_size = min(size, free_bytes)
-            group.append((int(offset), int(part_size)))
-            offset, size, free_bytes = offset + part_size, size - part_size, free_bytes - part_size
-    yield group
-
-
 class ReadChannel:
     """The executor's channel for reads through its daemon. Threads and forked children of the analysis take turns."""
 
@@ -63,6 +54,7 @@ class ReadChannel:
         self._lock_by_pid: dict[int, threading.Lock] = {}  # A child must not inherit a lock that a thread holds.
         with tempfile.TemporaryFile() as file:  # It is not empty while a reply is due.
             self._lock_descriptor = os.dup(file.fileno())
+        self.buffer = ReadBuffer(self)
 
     @contextmanager
     def _acquire_channel(self) -> Iterator[None]:
@@ -81,7 +73,23 @@ class ReadChannel:
             finally:
                 fcntl.lockf(self._lock_descriptor, fcntl.LOCK_UN)
 
+    def open_buffer(self) -> int | None:
+        with self._acquire_channel():
+            self._channel.send(OpenBuffer())
+            descriptors = socket.recv_fds(self._channel.socket, 1, 1, socket.MSG_CMSG_CLOEXEC)[1]
+        return next(iter(descriptors), None)
+
+    def send_request(self, request: CloseBuffer | StartRead) -> None:
+        with self._acquire_channel():
+            self._channel.send(request)
+
+    def await_read(self, request: AwaitRead) -> None:
+        self._call_daemon(request)
+
     def call_daemon(self, request: FileRequest) -> list[Buffer]:
+        return self._call_daemon(request)
+
+    def _call_daemon(self, request: FileRequest | AwaitRead) -> list[Buffer]:
         with self._acquire_channel():
             self._channel.send(request)
             reply, payload = self._channel.receive(ReadReply)
@@ -108,6 +116,7 @@ class MemorySource:
     """Implements `Source`."""
 
     read_cached_blocks: ReadCachedBlocks | None = None
+    start_read: StartRangesRead | None = None
 
     def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
         self._content = memoryview(content)
@@ -133,13 +142,15 @@ class DaemonSource:
         self._friend_index = friend_index
         self.tracker = tracker
         self.read_cached_blocks: ReadCachedBlocks | None = self._read_blocks
+        self.start_read: StartRangesRead | None = self._start_read
+        self.on_refusal: Callable[[], None] = lambda: None  # The daemon caches no more first reads of this job.
         self._channel = channel
 
     def open_friend(self, friend_index: int) -> "DaemonSource":
         return DaemonSource(self._channel, self.tracker, self.position, friend_index)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        parts = [self._call_daemon(ReadRemote(self.position, ranges=group))[0] for group in _split_ranges(ranges)]
+        parts = [self._call_daemon(ReadRemote(self.position, ranges=group))[0] for group in split_ranges(ranges)]
         return split_content(parts[0] if len(parts) == 1 else b"".join(parts), (size for _, size in ranges))
 
     def read_index(self) -> Buffer | None:
@@ -149,7 +160,17 @@ class DaemonSource:
         """The channel belongs to the executor."""
 
     def _read_blocks(self, request: BlockRequest) -> list[Buffer]:
-        return self._call_daemon(ReadRemote(self.position, block_ranges=request))
+        entries = self._call_daemon(ReadRemote(self.position, block_ranges=request))
+        if not (request.omits_misses or all(entries)):
+            self.on_refusal()
+        return entries
+
+    def _start_read(self, ranges: NDArray[np.int64]) -> PendingRead | None:
+        extents, positions, _ = merge_ranges(ranges, _MAX_GAP_BYTES)
+        return self._channel.buffer.start_read(self.position, self._friend_index, extents, positions, self.tracker)
+
+    def set_cached(self, is_cached: bool) -> None:
+        self.read_cached_blocks = self._read_blocks if is_cached else None
 
     def _call_daemon(self, request: ReadRemote) -> list[Buffer]:
         with self.tracker:
@@ -157,16 +178,16 @@ class DaemonSource:
 
 
 class _TrackedFileSource(FileSource):
-    """A local file. The reader recognizes the base class, and leaves prefetching to the kernel."""
+    """A local file. The reader recognizes the base class, and reads its blocks without the daemon."""
 
     def __init__(self, location: FileLocation, file: FileRecord, daemon_source: DaemonSource) -> None:
-        self._daemon_source, self._tracker = daemon_source, daemon_source.tracker
-        self.read_cached_blocks = daemon_source.read_cached_blocks if location.uses_column_cache else None
-        with self._tracker:
+        self._daemon_source, self.track_read = daemon_source, daemon_source.tracker
+        self.read_cached_blocks = daemon_source.read_cached_blocks
+        with self.track_read:
             super().__init__(location.location, file.tree, location.index_directory, expected=file)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        with self._tracker:
+        with self.track_read:
             return super().read_ranges(ranges)
 
     def read_index(self) -> Buffer | None:
@@ -174,10 +195,6 @@ class _TrackedFileSource(FileSource):
         if (index := super().read_index()) is None and (index := self._daemon_source.read_index()) is not None:
             self.identity = replace(self.identity, index=memoryview(index))
         return index
-
-    def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
-        with self._tracker:  # It blocks while the disk's queue is full.
-            super().start_readahead(ranges)
 
 
 class RunSources:
@@ -191,7 +208,11 @@ class RunSources:
         self._daemon_sources = {
             chunk.file: DaemonSource(channel, _ReadTracker(self._publish_position, self._lock)) for chunk in spec.chunks
         }
+        for source in self._daemon_sources.values():
+            source.on_refusal = self._stop_caching
         self._selected_source: DaemonSource | None = None
+        self._channel = channel
+        self._caches_first_reads = spec.hints.caches_first_reads
 
     def select_chunk(self, position: int) -> DaemonSource:
         """From now on, the chunk at `position` is at fault if a read of its file or of its friends hangs."""
@@ -208,8 +229,12 @@ class RunSources:
         if (source := self._sources.get(file)) is None:
             source = self._open_source(self._spec.chunks[position], self._spec.locations[position])
             self._sources[file] = source
-        if isinstance(source, FileSource) and (location := self._spec.locations[position]):
-            source.has_cached_blocks = location.has_cached_blocks
+        index, hints = self._spec.chunks[position].index, self._spec.hints
+        has_cached_blocks, is_reused = index in hints.cached_chunks, index in hints.reused_chunks
+        if isinstance(source, FileSource):
+            source.has_cached_blocks, source.is_reused = has_cached_blocks, is_reused
+        else:
+            self._daemon_sources[file].set_cached(has_cached_blocks or is_reused or self._caches_first_reads)
         return source
 
     def close_other_files(self, position: int) -> None:
@@ -219,6 +244,7 @@ class RunSources:
     def close(self) -> None:
         while self._sources:
             self._sources.popitem()[1].close()
+        self._channel.buffer.finish_run()
         with self._lock:
             self._status = SharedStatus()  # A read by a thread of the analysis must not affect the next run.
 
@@ -228,6 +254,9 @@ class RunSources:
             with suppress(ReadError):
                 return _TrackedFileSource(location, chunk.file, self._daemon_sources[chunk.file])
         return self._daemon_sources[chunk.file]
+
+    def _stop_caching(self) -> None:
+        self._caches_first_reads = False
 
     def _publish_position(self) -> None:
         source = self._selected_source

@@ -105,6 +105,16 @@ class FriendPart(Struct, frozen=True, array_like=True, gc=False):
         return self.start + self.file.entry_count
 
 
+class ReadHints(Struct, frozen=True, array_like=True):
+    """What a worker daemon tells an executor about the reads of a run. The sets have indexes of chunks."""
+
+    names: frozenset[str] = frozenset()  # The branches that the job has read, or with `is_guess`, that others have.
+    is_guess: bool = True
+    cached_chunks: frozenset[int] = frozenset()  # The column cache has some of their blocks.
+    reused_chunks: frozenset[int] = frozenset()  # Another job has read them recently.
+    caches_first_reads: bool = True  # Of URLs and other nodes. See `CachePolicy`.
+
+
 class ColumnPrediction(Struct, frozen=True, array_like=True):
     """The branches that the chunk [start, stop) of a file is expected to read. The file may lack some of them."""
 

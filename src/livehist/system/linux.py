@@ -1,16 +1,36 @@
 """Linux system calls that the standard library lacks in Python 3.11, or in builds for old systems (conda-forge)."""
 
 import ctypes
+import errno
+import fcntl
+import io
 import os
 import time
+from collections.abc import Sequence
 from typing import Any
 
 HUGE_PAGE_BYTES = 2 << 20
 
-_MFD_CLOEXEC = 1
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
+_F_ADD_SEALS, _F_SEAL_SEAL, _F_SEAL_SHRINK, _F_SEAL_GROW = 1033, 1, 2, 4
+_MAX_VECTOR_LENGTH = 1024
 _PR_SET_PDEATHSIG = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
+_fork_count = 0
+
+
+def _count_fork() -> None:
+    global _fork_count
+    _fork_count += 1
+
+
+os.register_at_fork(before=_count_fork)
+
+
+def get_fork_count() -> int:
+    """Return a number that a fork changes in both the parent and the child."""
+    return _fork_count
 
 
 def call_libc(function_name: str, *arguments: Any) -> int:
@@ -37,6 +57,24 @@ def set_parent_death_signal(signal_number: int, parent_pid: int) -> None:
 def create_memory_file(name: str) -> int:
     """Return the descriptor of a new anonymous file."""
     return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
+
+
+def create_sealed_memory_file(name: str, size: int) -> io.FileIO:
+    """Return a sparse anonymous file whose `size` no process can change."""
+    file = io.FileIO(call_libc("memfd_create", name.encode(), _MFD_CLOEXEC | _MFD_ALLOW_SEALING), "r+")
+    file.truncate(size)
+    fcntl.fcntl(file, _F_ADD_SEALS, _F_SEAL_SEAL | _F_SEAL_SHRINK | _F_SEAL_GROW)
+    return file
+
+
+def write_buffers(descriptor: int, buffers: Sequence[bytes | bytearray | memoryview], offset: int) -> int:
+    """Write the concatenation of `buffers` at `offset` of a memory file, and return the offset of its end."""
+    for first in range(0, len(buffers), _MAX_VECTOR_LENGTH):
+        size = sum(map(len, vector := buffers[first : first + _MAX_VECTOR_LENGTH]))
+        if (written_size := os.pwritev(descriptor, vector, offset)) != size:
+            raise OSError(errno.ENOSPC, f"wrote {written_size} bytes, expected {size}")
+        offset += size
+    return offset
 
 
 def measure_run_queue_time(pid: int) -> float:

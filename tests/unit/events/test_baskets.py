@@ -4,8 +4,11 @@ import struct
 
 import pytest
 
-from livehist.events.decoding.basket_keys import BasketKeys
-from livehist.events.decoding.baskets import Baskets, decode_lists
+from livehist.events.decoding.basket_keys import encode_basket
+from livehist.events.decoding.baskets import decode_lists, open_baskets
+from livehist.events.decoding.stored_blocks import StoredBlocks
+from livehist.events.index.block_ranges import BlockRange
+from livehist.events.index.schema import Stream
 
 
 def encode_vector(values, byte_count_error=0):
@@ -14,8 +17,9 @@ def encode_vector(values, byte_count_error=0):
 
 
 def decode_vectors(*entries):
-    data = b"".join(entries)
-    baskets = Baskets(BasketKeys([0, len(entries)], [70], [len(data)], [len(data)]), [memoryview(data)])
+    basket = encode_basket(b"".join(entries), len(entries), None)
+    block_range = BlockRange(Stream(0, "int32"), 0, struct.pack("3q", 0, len(basket), len(entries)), b"")
+    baskets = open_baskets(block_range, StoredBlocks.from_concatenation(block_range, basket))
     return decode_lists(baskets, "int32", (), 10)
 
 

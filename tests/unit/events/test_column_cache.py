@@ -1,12 +1,10 @@
 import asyncio
 import contextlib
-import lzma
 import shutil
 from pathlib import Path
 from unittest import mock
 
 import awkward as ak
-import deflate
 import numpy as np
 import pytest
 import uproot
@@ -16,11 +14,14 @@ from msgspec.structs import replace
 from livehist.errors import InvalidRequestError, ReadError, UnavailableError
 from livehist.events.cache import column_cache, transcoding
 from livehist.events.cache.column_cache import MIN_CHARGED_BYTES, ColumnCache
+from livehist.events.decoding import compression
+from livehist.events.decoding.stored_blocks import StoredBlocks
 from livehist.events.files import describe_file, scan_file
 from livehist.events.index.block_ranges import MAX_REQUEST_BYTES
 from livehist.events.reader import EventReader
 from livehist.executor.file_reader import TranscodeBlocks
 from livehist.executor.protocol import ReadRemote, RunSpec, SharedStatus
+from livehist.executor.read_buffer import ReadBuffer
 from livehist.executor.sources import RunSources
 from livehist.file_service.service import FileService
 from livehist.model.catalog_messages import ScanDepth
@@ -66,12 +67,16 @@ def open_cache(slot_count, directory, entry_count):
 
 
 class Worker:
-    """A read service, with this process as its executor. One directory is both the root "local" and "remote"."""
+    """A read service, with this process as its executor. One directory is both the root "local" and "remote".
+
+    It has no shared buffer, so the executor requests the byte ranges of what is not cached.
+    """
 
     def __init__(self, directory, runner):
         self.directory, self.runner = directory, runner
         self.root = StorageRoot("local", str(directory), str(directory / "index"))
         self.network = ServiceNetwork(FileService([replace(self.root, name="remote")], 1))
+        self.buffer, self.open_buffer = ReadBuffer(self), lambda: None
         self.start()
 
     def start(self):
@@ -86,13 +91,20 @@ class Worker:
         path = write_file(self.directory / "sample", columns)
         return replace(describe_file(str(path), path.name, "Events", self.root.index_directory), replicas=(replica,))
 
+    def transcode_columns(self, file, expected=COLUMNS):
+        """Read `file` as a job that follows another."""
+        earlier_spec = RunSpec(build_job("earlier"), [Chunk(0, 0, "data", file, 0, ENTRY_COUNT)], [None])
+        self.service.finish_run(earlier_spec, SERVERS, frozenset(NAMES), Usage(chunk_count=1))
+        self.check_columns(file, expected=expected)
+
     def call_daemon(self, request):
         return self.runner.run(self.service.serve_read(self.spec, SERVERS, request))
 
     def check_columns(self, file, job_id="job", expected=COLUMNS, ranges=((0, ENTRY_COUNT),)):
         """Return the number of network calls."""
         chunks = [Chunk(index, index, "data", file, *entries) for index, entries in enumerate(ranges)]
-        self.spec = RunSpec(build_job(job_id), chunks, [self.service.locate_file(item, SERVERS) for item in chunks])
+        locations = [self.service.locate_file(item, SERVERS) for item in chunks]
+        self.spec = self.service.add_hints(RunSpec(build_job(job_id), chunks, locations))
         reader, self.network.call_count = EventReader(), 0
         with contextlib.closing(RunSources(self.spec, self, SharedStatus())) as sources:
             for position, (start, stop) in enumerate(ranges):
@@ -113,8 +125,8 @@ def worker(tmp_path):
 @pytest.mark.parametrize("replica", ["local", "remote"])
 def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, replica):
     file = worker.add_file(write_lzma, replica)
-    monkeypatch.delattr(lzma, "LZMADecompressor")  # Only a reader process can decompress now.
-    worker.check_columns(file)
+    monkeypatch.delattr(compression, "_decode_xz")  # Only a reader process can decompress now.
+    worker.transcode_columns(file)
     worker.stop()
     worker.start()
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
@@ -135,7 +147,7 @@ def scan_sample(worker, monkeypatch):
 
 
 def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
-    worker.check_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
+    worker.transcode_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
     hashed = scan_sample("local", ScanDepth.CONTENT)
     assert hashed.revisions != unhashed.revisions
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
@@ -144,19 +156,19 @@ def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
 
 def test_entry_from_other_blocks_is_rejected_once_its_file_is_hashed(worker, scan_sample, monkeypatch):
     monkeypatch.setattr(worker.cache, "save_ranges", save_ranges := mock.Mock(wraps=worker.cache.save_ranges))
-    worker.check_columns(scan_sample("local", ScanDepth.INDEX))
+    worker.transcode_columns(scan_sample("local", ScanDepth.INDEX))
     file, (block_range, *_), (entry, *_) = save_ranges.call_args.args
-    content = transcoding.decode_entry(block_range, entry)
+    content = transcoding.decode_transcoded(entry)
     other_content = replace(content, checksums=[1] * len(content.checksums), data=memoryview(bytes(64)))
     worker.cache.save_entries({column_cache.compute_key(file, block_range): encode(other_content)})
     save_ranges.reset_mock()
-    worker.check_columns(scan_sample("local", ScanDepth.CONTENT), "next")
+    worker.transcode_columns(scan_sample("local", ScanDepth.CONTENT))
     assert [call.args[1] for call in save_ranges.call_args_list] == [[block_range]]
 
 
 def test_unhashed_remote_file_is_transferred_again_but_decompressed_once(worker, scan_sample, monkeypatch):
-    worker.check_columns(file := scan_sample("remote", ScanDepth.INDEX))
-    monkeypatch.delattr(lzma, "LZMADecompressor")
+    worker.transcode_columns(file := scan_sample("remote", ScanDepth.INDEX))
+    monkeypatch.delattr(compression, "_decode_xz")
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == 1 + len(NAMES)
     assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "last") == 1  # For the hashed index.
@@ -171,15 +183,17 @@ def test_zlib_is_transcoded_in_the_background_if_that_pays(worker, monkeypatch, 
         return await call_reader(request, payload, **options)
 
     async def transcode_branches(names):
-        worker.service.schedule_transcoding(worker.spec, SERVERS, frozenset(names), Usage(chunk_count=1, cpu_seconds=1))
+        worker.service.finish_run(worker.spec, SERVERS, frozenset(names), Usage(chunk_count=1, cpu_seconds=1))
         await worker.service.idle_queue.wait_until_empty()
 
     def count_decompressions():
-        with mock.patch.object(deflate, "zlib_decompress", wraps=deflate.zlib_decompress) as decompress:
+        with mock.patch.object(
+            StoredBlocks, "decompress_data", autospec=True, side_effect=decompress_data
+        ) as decompress:
             worker.check_columns(file)
         return decompress.call_count
 
-    call_reader = worker.service._readers.call_reader
+    call_reader, decompress_data = worker.service._readers.call_reader, StoredBlocks.decompress_data
     monkeypatch.setattr(worker.service._readers, "call_reader", transcode_in_this_process)
     monkeypatch.setattr(transcoding, "MIN_SPEEDUP", min_speedup)
     file = worker.add_file(lambda path, columns: write_ttree(path, columns, uproot.ZLIB(1)), replica)
@@ -211,7 +225,7 @@ def test_busy_worker_runs_background_tasks_only_within_their_budget(monkeypatch,
 def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
     values = np.random.default_rng(1).exponential(30, ak.sum(COLUMNS.nMuon)).astype(np.float16).astype(np.float32)
     columns = ak.with_field(COLUMNS, ak.unflatten(values, COLUMNS.nMuon), "Muon_pt")
-    worker.check_columns(worker.add_file(write_lzma, "local", columns), expected=columns)
+    worker.transcode_columns(worker.add_file(write_lzma, "local", columns), expected=columns)
     worker.stop()
     with uproot.open(worker.directory / "sample") as file:
         basket_bytes = sum(file["Events"][name].compressed_bytes for name in ["nMuon", *NAMES])
@@ -220,12 +234,12 @@ def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
 
 def test_file_service_sends_what_its_node_has_transcoded(worker, monkeypatch):
     file = worker.add_file(write_lzma, "local")
-    worker.check_columns(file)
+    worker.transcode_columns(file)
     worker.stop()
     worker.network.service.close()
     worker.network.service = FileService([replace(worker.root, name="remote")], 1, column_cache=worker.cache)
     worker.service = ReadService({}, worker.network, None, 1, None)
-    monkeypatch.delattr(lzma, "LZMADecompressor")
+    monkeypatch.delattr(compression, "_decode_xz")
     assert worker.check_columns(replace(file, replicas=("remote",))) > 0
 
 
@@ -247,7 +261,7 @@ def test_torn_corrupt_swapped_and_deleted_files_are_replaced(worker):
 @pytest.mark.parametrize("replica", ["local", "remote"])
 @pytest.mark.parametrize("change_file", [Path.unlink, lambda path: write_lzma(path, build_columns(2))])
 def test_cached_file_that_is_deleted_or_changed_fails_the_next_job(worker, replica, change_file):
-    worker.check_columns(file := worker.add_file(write_lzma, replica))
+    worker.transcode_columns(file := worker.add_file(write_lzma, replica))
     change_file(worker.directory / file.name)
     with pytest.raises(ReadError):
         worker.check_columns(file, "next")
@@ -256,7 +270,7 @@ def test_cached_file_that_is_deleted_or_changed_fails_the_next_job(worker, repli
 @pytest.mark.parametrize("replica", ["local", "remote"])
 def test_rewritten_file_is_not_served_from_the_cache(worker, replica):
     for columns in (COLUMNS, build_columns(2)):
-        worker.check_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
+        worker.transcode_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
 
 
 @pytest.mark.parametrize("write_file", [write_ttree, write_lzma])
@@ -360,7 +374,7 @@ def test_failed_prefetch_does_not_fail_a_later_read(worker):
 
 def test_block_ranges_beyond_the_request_limit_are_read_in_parts(worker, monkeypatch):
     file = worker.add_file(write_lzma, "remote")
-    for module in ("events.index.block_ranges", "events.index.planning", "executor.sources"):
+    for module in ("events.index.block_ranges", "events.index.planning"):
         monkeypatch.setattr(f"livehist.{module}.MAX_REQUEST_BYTES", 1000)
     assert worker.check_columns(file) > 10
 

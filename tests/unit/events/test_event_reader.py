@@ -1,6 +1,5 @@
 import contextlib
 import functools
-import lzma
 from unittest import mock
 
 import awkward as ak
@@ -10,6 +9,7 @@ import uproot
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.cache.lru_cache import LruCache
+from livehist.events.decoding import compression
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import (
@@ -92,7 +92,7 @@ def test_columns_of_a_collection_share_their_offsets(tmp_path):
 
 def test_basket_that_spans_chunks_is_decompressed_once_and_not_aliased(tmp_path, open_remote, monkeypatch):
     source, record = open_remote(write_ttree(tmp_path / "a.root", COLUMNS, CODECS["lzma"]))
-    monkeypatch.setattr(lzma, "LZMADecompressor", decompressor := mock.Mock(wraps=lzma.LZMADecompressor))
+    monkeypatch.setattr(compression, "_decode_xz", decompressor := mock.Mock(wraps=compression._decode_xz))
     reader = EventReader()
     for start in range(0, 1000, 250):
         [(_, values)] = reader.open_chunk(source, record, start, start + 250).read_buffers(["Muon_pt"])

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import stat
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
@@ -55,6 +55,29 @@ class LocalFile:
         if stamp != self.stamp or sum(map(len, buffers)) != sum(size for _, size in ranges):
             raise StaleHandleError(f"{self._path} changed while it was being read")
         return buffers
+
+    @contextlib.contextmanager
+    def open_descriptor(self, is_direct: bool) -> Iterator[int]:
+        """Yield a descriptor that outlasts `close`. Raise `ReadError` at the end unless the file still has `stamp`."""
+        try:
+            descriptor = _open_nonblocking(self._path, os.O_DIRECT) if is_direct else os.dup(self._file.fileno())
+            try:
+                yield descriptor
+                stamp = _encode_stamp(os.fstat(descriptor))
+            finally:
+                os.close(descriptor)
+        except (OSError, ValueError) as error:
+            raise ReadError(f"cannot read {self._path}: {error}") from error
+        if stamp != self.stamp:
+            raise StaleHandleError(f"{self._path} changed while it was being read")
+
+    def is_cached(self, offset: int) -> bool:
+        """Return whether the page cache has the byte at `offset`; True if the file system does not tell."""
+        try:
+            os.preadv(self._file.fileno(), [bytearray(1)], offset, os.RWF_NOWAIT)
+        except (OSError, ValueError) as error:
+            return not isinstance(error, BlockingIOError)
+        return True
 
     def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
         """Have the kernel read `ranges` in the background. Errors are left for the read that needs them."""

@@ -77,6 +77,7 @@ class ColumnCache:
         self.is_persistent = directory is not None and capacity_bytes > 0
         self.memory: LruCache[Buffer] = LruCache(slot_count * MEMORY_BYTES_PER_SLOT)
         self._directory = str(directory)
+        self.capacity_bytes = capacity_bytes if self.is_persistent else 0
         self._capacity_bytes = capacity_bytes
         self._size_by_key: OrderedDict[str, int] = OrderedDict()  # Least recently used first.
         self._used_bytes = self._unwritten_bytes = 0

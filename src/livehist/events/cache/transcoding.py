@@ -76,9 +76,6 @@ class _DecompressedRange(NamedTuple):
     trailers: bytearray
 
 
-RangeContent = list[Buffer] | TranscodedRange  # The list has the blocks as the file stores them.
-
-
 def _compress(content: NDArray[Any], codec: bytes, item_size: int, shuffle: int = blosc.BITSHUFFLE) -> memoryview:
     if not content.size:
         return memoryview(b"")
@@ -165,7 +162,7 @@ def _encode_entry(block_range: BlockRange, decompressed: _DecompressedRange) -> 
 
 def _measure_hit_seconds(entry: Buffer) -> float:
     start_time = time.thread_time()
-    if data := msgspec.msgpack.decode(entry, type=TranscodedRange).data:
+    if data := decode_transcoded(entry).data:
         blosc.decompress(data)
     return time.thread_time() - start_time + len(entry) * TRANSFER_SECONDS_PER_BYTE
 
@@ -194,18 +191,16 @@ def is_transcoded(block_range: BlockRange, entry: Buffer) -> bool:
     return len(entry) != block_range.byte_count
 
 
-def decode_entry(block_range: BlockRange, entry: Buffer) -> RangeContent:
-    if is_transcoded(block_range, entry):
-        return msgspec.msgpack.decode(entry, type=TranscodedRange)
-    return split_content(entry, block_range.sizes)
+def decode_transcoded(entry: Buffer) -> TranscodedRange:
+    return msgspec.msgpack.decode(entry, type=TranscodedRange)
 
 
 def is_intact(block_range: BlockRange, entry: Buffer) -> bool:
     """Return whether `entry` holds, or was transcoded from, blocks with the checksums of `block_range`."""
     with suppress(ValueError, msgspec.DecodeError):
-        if isinstance(content := decode_entry(block_range, entry), list):
-            block_range.verify_blocks(content)
+        if is_transcoded(block_range, entry):
+            block_range.verify_checksums(decode_transcoded(entry).checksums)
         else:
-            block_range.verify_checksums(content.checksums)
+            block_range.verify_blocks(split_content(entry, block_range.sizes))
         return True
     return False

@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.cache.transcoding import RangeContent, TranscodedRange
-from livehist.events.decoding.basket_keys import POSITION_DTYPE, BasketKeys, SerializedEntries, parse_baskets
-from livehist.events.decoding.compression import decompress_into
+from livehist.events.cache.transcoding import TranscodedRange
+from livehist.events.decoding.basket_keys import POSITION_DTYPE, BasketKeys, SerializedEntries
 from livehist.events.decoding.kernels import COPY_SIZE, accumulate_counts, extract_lists
+from livehist.events.decoding.stored_blocks import CONTENT_SIZE, DATA_SIZE, StoredBlocks, swap_items
 from livehist.events.index.block_ranges import BlockRange
 from livehist.events.index.schema import VECTOR_HEADER_SIZE
 
@@ -24,30 +24,31 @@ _NO_POSITIONS = np.empty(0, np.int64)
 
 class Baskets(NamedTuple):
     keys: BasketKeys
-    payloads: list[memoryview] | TranscodedRange
+    content: StoredBlocks | TranscodedRange
+    payload_table: NDArray[np.int64] = _NO_POSITIONS
 
-    def list_payloads(self) -> list[memoryview]:
-        """Return one input of `decompress_into` per basket."""
-        return self.payloads if isinstance(self.payloads, list) else self.payloads.decompress_blocks()
+    def decompress_contents(self) -> NDArray[np.uint8]:
+        """Return the concatenated payloads."""
+        if isinstance(self.content, TranscodedRange):
+            return np.frombuffer(bytearray().join(self.content.decompress_blocks()), np.uint8)
+        table = self.payload_table.copy()
+        table[DATA_SIZE] = table[CONTENT_SIZE]
+        return self.content.decompress_data(table)
 
-    def decompress_data(self) -> NDArray[np.uint8]:
-        """Return the concatenated payloads without their trailers. Each is decompressed into the result."""
-        if isinstance(self.payloads, TranscodedRange):
-            return self.payloads.decompress_data()
-        _, _, sizes, data_sizes = self.keys
-        content = np.empty(sum(data_sizes), np.uint8)
-        destination, position = content.data, 0
-        for payload, size, data_size in zip(self.payloads, sizes, data_sizes, strict=True):
-            decompress_into(payload, size, destination[position : position + data_size])
-            position += data_size
-        return content
+    def decompress_data(self, item_size: int = 1) -> NDArray[np.uint8]:
+        """Return the concatenated payloads without their trailers, and with the bytes of each item reversed."""
+        if isinstance(self.content, StoredBlocks):
+            return self.content.decompress_data(self.payload_table, item_size)
+        swap_items(data := self.content.decompress_data(), item_size)
+        return data
 
 
-def open_baskets(block_range: BlockRange, content: RangeContent) -> Baskets:
-    if isinstance(content, list):
-        return Baskets(*parse_baskets(block_range, content))
-    keys = BasketKeys(block_range.boundaries, content.key_sizes, content.uncompressed_sizes, content.data_sizes)
-    return Baskets(keys, content)
+def open_baskets(block_range: BlockRange, content: StoredBlocks | TranscodedRange) -> Baskets:
+    if isinstance(content, TranscodedRange):
+        keys = BasketKeys(block_range.boundaries, content.key_sizes, content.uncompressed_sizes, content.data_sizes)
+        return Baskets(keys, content)
+    sizes, data_sizes, key_sizes = (table := content.parse_basket_keys())[CONTENT_SIZE:].tolist()
+    return Baskets(BasketKeys(block_range.boundaries, key_sizes, sizes, data_sizes), content, table)
 
 
 def compute_item_size(dtype: str, item_shape: tuple[int, ...]) -> int:
@@ -61,22 +62,25 @@ def compute_offsets(counts: NDArray[Any]) -> NDArray[np.int64]:
     return offsets
 
 
+def _get_swap_size(dtype: str) -> int:
+    """The bytes of a packed number, whose dtype is void, keep their order."""
+    return 1 if (item_type := np.dtype(dtype)).kind == "V" else item_type.itemsize
+
+
 def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:
-    """Convert from big-endian in place. numpy vectorizes this cast, but not `byteswap`."""
-    values = content.view(dtype)
-    if values.itemsize > 1:
-        values[:] = values.view(values.dtype.newbyteorder(">"))
-    return values.reshape(-1, *item_shape)
+    """Convert from big-endian in place."""
+    swap_items(content, _get_swap_size(dtype))
+    return content.view(dtype).reshape(-1, *item_shape)
 
 
 def decode_values(
     baskets: Baskets, dtype: str, item_shape: tuple[int, ...], marker_positions: NDArray[np.int64] | None = None
 ) -> NDArray[Any]:
-    """Return the baskets' data, without the bytes at `marker_positions`."""
-    content = baskets.decompress_data()
+    """Return the baskets' data, without the bytes at `marker_positions`. Each basket must have whole values."""
     if marker_positions is not None:
-        content = np.delete(content, marker_positions)
-    return _convert_values(content, dtype, item_shape)
+        return _convert_values(np.delete(baskets.decompress_data(), marker_positions), dtype, item_shape)
+    values = baskets.decompress_data(_get_swap_size(dtype)).view(dtype)
+    return values.reshape(-1, *item_shape) if item_shape else values
 
 
 def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_count: int) -> NDArray[np.int64]:
@@ -91,12 +95,11 @@ def _read_entry_ends(content: memoryview, key_size: int, data_size: int, entry_c
 
 def extract_entries(baskets: Baskets) -> list[tuple[int, SerializedEntries]]:
     """Return the first entry and the bytes of each basket that has entries."""
-    keys, payloads, parts = baskets.keys, baskets.list_payloads(), []
+    keys, remaining, parts = baskets.keys, baskets.decompress_contents(), []
     for index, (first, end) in enumerate(itertools.pairwise(keys.boundaries)):
+        content, remaining = remaining[: (size := keys.uncompressed_sizes[index])], remaining[size:]
         if first == end:
             continue
-        content = np.empty(keys.uncompressed_sizes[index], np.uint8)
-        decompress_into(payloads[index], len(content), content.data)
         key_size, data_size = keys.key_sizes[index], keys.data_sizes[index]
         if has_trailer := data_size < len(content):
             offsets = np.append(0, _read_entry_ends(content.data, key_size, data_size, end - first))
@@ -115,28 +118,30 @@ def decode_lists(
     baskets: Baskets, dtype: str, item_shape: tuple[int, ...], header_size: int
 ) -> tuple[NDArray[np.int64], NDArray[Any]]:
     """Return (offsets, values). The list sizes are in the headers of a `std::vector`, and otherwise in the trailers."""
-    if isinstance(baskets.payloads, TranscodedRange) and baskets.payloads.list_sizes:
-        counts, data = baskets.payloads.decompress_vectors(baskets.keys.boundaries[-1] - baskets.keys.boundaries[0])
+    keys, first_entry = baskets.keys, baskets.keys.boundaries[0]
+    if isinstance(baskets.content, TranscodedRange) and baskets.content.list_sizes:
+        counts, data = baskets.content.decompress_vectors(keys.boundaries[-1] - first_entry)
         return compute_offsets(counts), _convert_values(data, dtype, item_shape)
-    keys, payloads = baskets.keys, baskets.list_payloads()
-    data = np.empty(sum(keys.data_sizes) + COPY_SIZE, np.uint8)
-    first_entry, position = keys.boundaries[0], 0
+    data, position = np.empty(sum(keys.data_sizes) + COPY_SIZE, np.uint8), 0
     counts = np.empty(keys.boundaries[-1] - first_entry, np.uint32)
-    buffer = np.empty(max(keys.uncompressed_sizes, default=0) + COPY_SIZE, np.uint8)
-    for index, (start, stop) in enumerate(itertools.pairwise(keys.boundaries)):
-        if start == stop:
-            continue
-        size, data_size, ends = keys.uncompressed_sizes[index], keys.data_sizes[index], _NO_POSITIONS
-        if header_size == VECTOR_HEADER_SIZE:
-            decompress_into(payloads[index], size, buffer.data[:data_size])
-        else:
-            decompress_into(payloads[index], size, content := buffer.data[:size])
-            ends = _read_entry_ends(content, keys.key_sizes[index], data_size, stop - start)
+
+    def extract_basket(content: NDArray[np.uint8], size: int, ends: NDArray[np.int64], start: int, stop: int) -> int:
         list_sizes = counts[start - first_entry : stop - first_entry]
-        total_size = extract_lists(buffer[: data_size + COPY_SIZE], ends, header_size, data[position:], list_sizes)
-        if total_size < 0:
-            raise ValueError(f"the entry sizes of a basket do not add up to its {data_size} bytes")
-        position += total_size
+        if (total_size := extract_lists(content, size, ends, header_size, data[position:], list_sizes)) < 0:
+            raise ValueError(f"the entry sizes of a basket do not add up to its {size} bytes")
+        return int(total_size)
+
+    if header_size == VECTOR_HEADER_SIZE:  # The headers delimit the entries, so all baskets are one.
+        content = baskets.decompress_data()
+        position = extract_basket(content, len(content), _NO_POSITIONS, first_entry, keys.boundaries[-1])
+    else:
+        content = baskets.decompress_contents()
+        for index, (start, stop) in enumerate(itertools.pairwise(keys.boundaries)):
+            size, data_size = keys.uncompressed_sizes[index], keys.data_sizes[index]
+            if start < stop:
+                ends = _read_entry_ends(content.data[:size], keys.key_sizes[index], data_size, stop - start)
+                position += extract_basket(content, data_size, ends, start, stop)
+            content = content[size:]
     counts //= compute_item_size(dtype, item_shape)
     offsets, values = compute_offsets(counts), _convert_values(data[:position], dtype, item_shape)
     if offsets[-1] != len(values):

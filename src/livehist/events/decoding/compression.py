@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Callable
 
 import deflate
+import imagecodecs
 import lz4.block
 import xxhash
 import zstandard
@@ -20,6 +21,7 @@ DECOMPRESSION_ERRORS = (
     struct.error,
     deflate.DeflateError,
     lz4.block.LZ4BlockError,
+    imagecodecs.LzmaError,
     lzma.LZMAError,
     zlib.error,
     zstandard.ZstdError,
@@ -28,6 +30,7 @@ LZMA_FRAME_START = re.compile(rb"XZ\0.{6}\xfd7zXZ\0", re.DOTALL)
 
 _HEADER = struct.Struct("<2sI3s")  # The codec; a method byte and the 24-bit frame size; the content size.
 _LZ4_CHECKSUM_SIZE = 8
+_decode_xz: Callable[..., Buffer] = imagecodecs.lzma_decode
 
 
 class _ThreadState(threading.local):
@@ -58,7 +61,12 @@ def _decompress_zlib(frame: memoryview, size: int, destination: memoryview) -> N
 
 def _decompress_lzma(frame: memoryview, size: int, destination: memoryview) -> None:
     # The whole frame is decoded so that its checksum is verified.
-    _copy_prefix(lzma.LZMADecompressor().decompress(frame, size + 1), size, destination)
+    _copy_prefix(_decode_xz(frame, out=size + 1), size, destination)
+
+
+def _decompress_lzma_prefix(frame: memoryview, size: int, destination: memoryview) -> None:
+    if len(_decode_xz(frame, out=destination)) != len(destination):
+        raise ValueError(f"an LZMA frame has fewer than the {size} bytes in its header")
 
 
 def _decompress_lz4(frame: memoryview, size: int, destination: memoryview) -> None:
@@ -74,6 +82,7 @@ _DECOMPRESSOR_BY_TAG: dict[bytes, Callable[[memoryview, int, memoryview], None]]
     b"XZ": _decompress_lzma,
     b"L4": _decompress_lz4,
 }
+_PREFIX_DECOMPRESSOR_BY_TAG = _DECOMPRESSOR_BY_TAG | {b"XZ": _decompress_lzma_prefix}
 
 
 def decompress_prefix(payload: bytes, size: int) -> bytes:
@@ -89,15 +98,20 @@ def decompress_prefix(payload: bytes, size: int) -> bytes:
     return b""
 
 
-def decompress_into(payload: memoryview, uncompressed_size: int, destination: memoryview) -> None:
-    """Fill `destination` with the first bytes of the content. A `payload` of `uncompressed_size` is the content."""
+def decompress_into(
+    payload: memoryview, uncompressed_size: int, destination: memoryview, is_verified: bool = False
+) -> None:
+    """Fill `destination` with the first bytes of the content. A `payload` of `uncompressed_size` is the content.
+
+    If another checksum `is_verified`, LZMA stops before its own, and thereby skips a basket's trailer.
+    """
     if len(payload) == uncompressed_size:
         _copy_prefix(payload, uncompressed_size, destination)
         return
     while destination:
         tag, frame_size, size = _HEADER.unpack_from(payload)
         frame_end, size = _HEADER.size + (frame_size >> 8), int.from_bytes(size, "little")
-        decompress = _DECOMPRESSOR_BY_TAG.get(tag)
+        decompress = (_PREFIX_DECOMPRESSOR_BY_TAG if is_verified else _DECOMPRESSOR_BY_TAG).get(tag)
         if decompress is None or size == 0 or not _HEADER.size < frame_end <= len(payload):
             raise ValueError(f"unsupported or invalid compression header {bytes(payload[: _HEADER.size])!r}")
         if size >= len(destination):

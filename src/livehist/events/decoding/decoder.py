@@ -18,7 +18,7 @@ from livehist.events.decoding.pages import decode_pages
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index.block_ranges import BlockRange, is_shared
 from livehist.events.index.file_index import FileIndex
-from livehist.events.index.planning import find_list_offset, list_predicted_branches, plan_block_ranges, plan_prediction
+from livehist.events.index.planning import find_list_offset, list_predicted_branches, plan_block_ranges
 from livehist.events.index.schema import Branch, Layout, Stream
 from livehist.model.files import ColumnPrediction
 
@@ -62,13 +62,12 @@ class RangeDecoder:
         self._flat_values: dict[BlockRange, NDArray[Any]] = {}
         self._offsets_by_range: dict[tuple[str | int, int, int], Offsets] = {}
         self._offsets_by_collection: dict[str | int, Offsets] = {}
-        if fetcher.uses_prediction:
-            fetcher.predict_blocks(plan_prediction(index, prediction, spans))
-            fetcher.advance_prefetch()
+        self._data_sizes: dict[tuple[str, int, int, tuple[int, ...]], list[int]] = {}
 
     def fetch_branches(self, branches: list[Branch]) -> None:
         """Request the block ranges of `branches` all at once."""
-        self._fetcher.request_blocks(plan_block_ranges(self._index, branches, self._start, self._stop, self._spans))
+        if branches := [branch for branch in branches if branch.name not in self._fetcher.planned_names]:
+            self._fetcher.request_blocks(plan_block_ranges(self._index, branches, self._start, self._stop, self._spans))
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:
         offsets, stored = self._decode_stored_numbers(branch)
@@ -136,9 +135,11 @@ class RangeDecoder:
             counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
             self._offsets_by_range[key] = baskets.compute_offsets(counts)
         offsets = self._offsets_by_range[key]
-        entries = np.array(boundaries) - boundaries[0]
-        ends = offsets[entries] * item_size + entries * header_size
-        return offsets if (ends[1:] - ends[:-1]).tolist() == keys.data_sizes else None
+        if (sizes_key := (counter, item_size, header_size, tuple(boundaries))) not in self._data_sizes:
+            entries = np.array(boundaries) - boundaries[0]
+            ends = offsets[entries] * item_size + entries * header_size
+            self._data_sizes[sizes_key] = (ends[1:] - ends[:-1]).tolist()
+        return offsets if self._data_sizes[sizes_key] == keys.data_sizes else None
 
     def _decode_list_range(self, branch: Branch, block_range: BlockRange) -> tuple[Offsets, NDArray[Any], bool]:
         """Return the offsets, the values, and whether the offsets are those of the branch's counter."""
@@ -204,6 +205,9 @@ class RangeDecoder:
             raise ValueError("its list offsets do not ascend")
         return offsets
 
+    def _is_cluster_aligned(self, offsets: Stream) -> bool:
+        return all(find_list_offset(self._index, offsets, entry) is not None for entry in (self._start, self._stop))
+
     def _predict_elements(self, offsets: Stream, start: int, stop: int) -> None:
         """Within a cluster, the pages of a collection's elements [start, stop) are known only from its offsets."""
         for branch in list_predicted_branches(self._index, self._prediction):
@@ -216,7 +220,7 @@ class RangeDecoder:
         key = stream.id, self._start, self._stop
         if (offsets := self._offsets_by_range.get(key)) is None:
             offsets = self._offsets_by_range[key] = self._decode_page_offsets(stream)
-            if self._fetcher.uses_prediction:
+            if not self._is_cluster_aligned(stream):
                 self._predict_elements(stream, offsets.item(0), offsets.item(-1))
         if branch.values is None:
             return None, np.diff(offsets).astype(stream.dtype, copy=False)

@@ -9,6 +9,7 @@ from livehist.events.backends.interface import ByteRange
 from livehist.events.cache.file_cache import FileCache
 from livehist.events.cache.spans import SharedSpans
 from livehist.events.decoding.basket_keys import SerializedEntries
+from livehist.events.decoding.stored_blocks import StoredBlocks
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.formats.interface import ColumnReader, CopyEntries, ObjectDeserializer
 from livehist.events.index.block_ranges import is_shared
@@ -49,7 +50,7 @@ class LibraryReader:
         self._fetcher.request_blocks(block_ranges)
         try:
             for block_range in block_ranges:
-                blocks = cast(list[Buffer], self._fetcher.take_content(block_range))
+                blocks = cast(StoredBlocks, self._fetcher.take_content(block_range)).list_buffers()
                 self._blocks.update(zip(block_range.ranges, blocks, strict=True))
             with self._cache.open_tree(self._file, self.read_ranges) as tree:
                 return cast(ColumnReader, tree).read_clusters(branch.path, start, stop)

@@ -1,46 +1,68 @@
 """Decoding of RNTuple pages that hold numbers or list offsets."""
 
-import itertools
 from typing import Any
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from livehist.events.cache.transcoding import RangeContent
-from livehist.events.decoding.compression import decompress_into
-from livehist.events.decoding.kernels import join_byte_planes
+from livehist.events.cache.transcoding import TranscodedRange
+from livehist.events.decoding.kernels import can_cache_kernels
+from livehist.events.decoding.stored_blocks import StoredBlocks
 from livehist.events.index.block_ranges import BlockRange
-from livehist.events.index.file_index import extract_pages
-from livehist.events.index.schema import Stream
 
 
-def _decompress_page(payload: memoryview, size: int) -> NDArray[np.uint8]:
-    content = np.empty(size, np.uint8)
-    decompress_into(payload, size, content.data)
-    return content
+@numba.njit("void(uint8[::1], int64[::1], uint8[::1])", cache=can_cache_kernels(), nogil=True)
+def _unpack_bits(content: NDArray[Any], counts: NDArray[Any], values: NDArray[Any]) -> None:
+    for count in counts:
+        for index in range(count):
+            values[index] = content[index >> 3] >> (index & 7) & 1
+        content, values = content[(count + 7) // 8 :], values[count:]
 
 
-def _decode_page(stream: Stream, payload: memoryview, values: NDArray[Any]) -> None:
-    value_bytes, unsigned = values.view(np.uint8), values.view(f"u{values.itemsize}")
-    if values.dtype == np.bool_:
-        bits = _decompress_page(payload, stream.compute_page_size(len(values)))
-        value_bytes[:] = np.unpackbits(bits, count=len(values), bitorder="little")
-    elif stream.is_split:
-        planes = _decompress_page(payload, values.nbytes).reshape(values.itemsize, len(values))
-        join_byte_planes(planes, unsigned)
-    else:
-        decompress_into(payload, values.nbytes, value_bytes.data)
-    if stream.is_zigzag:
-        unsigned[:] = (unsigned >> 1) ^ -(unsigned & 1)
-    if stream.is_delta:
-        np.cumsum(values, out=values)
+@numba.njit(
+    [f"void(uint8[::1], int64[::1], uint{bits}[::1], boolean, boolean, boolean)" for bits in (8, 16, 32, 64)],
+    cache=can_cache_kernels(),
+    nogil=True,
+)
+def _decode_numbers(
+    content: NDArray[Any], counts: NDArray[Any], values: NDArray[Any], is_split: bool, is_zigzag: bool, is_delta: bool
+) -> None:
+    """Decode pages of `counts` elements. Unless `is_split`, `values` must be a view of `content`."""
+    for count in counts:
+        page = values[:count]
+        if is_split:
+            for index in range(count):
+                value = np.uint64(0)
+                for byte_index in range(np.iinfo(page.dtype).bits // 8):  # A constant, so the outer loop is vectorized.
+                    value |= np.uint64(content[np.uint64(byte_index * count + index)]) << np.uint64(8 * byte_index)
+                page[index] = value
+        if is_zigzag:
+            for index in range(count):
+                value = np.uint64(page[index])
+                page[index] = value >> np.uint64(1) ^ np.uint64(0) - (value & np.uint64(1))
+        if is_delta:
+            for index in range(1, count):
+                page[index] += page[index - 1]
+        content, values = content[count * values.itemsize :], values[count:]
 
 
-def decode_pages(block_range: BlockRange, content: RangeContent) -> NDArray[Any]:
+def decode_pages(block_range: BlockRange, content: StoredBlocks | TranscodedRange) -> NDArray[Any]:
     """Return all elements of consecutive pages."""
-    stream, boundaries, first = block_range.stream, block_range.boundaries, block_range.start
-    payloads = extract_pages(stream, content) if isinstance(content, list) else content.decompress_blocks()
-    values = np.empty(boundaries[-1] - first, stream.dtype)
-    for (start, stop), payload in zip(itertools.pairwise(boundaries), payloads, strict=True):
-        _decode_page(stream, payload, values[start - first : stop - first])
+    stream, boundaries = block_range.stream, np.array(block_range.boundaries)
+    counts, dtype = boundaries[1:] - boundaries[:-1], np.dtype(stream.dtype)
+    sizes = (counts + 7) // 8 if dtype == np.bool_ else counts * dtype.itemsize
+    if isinstance(content, TranscodedRange):
+        data = content.decompress_data()
+    else:
+        data = content.decompress_data(content.build_page_table(sizes))
+    if counts.min() < 0 or len(data) != sizes.sum():
+        raise ValueError(f"its pages have {len(data)} bytes, expected {sizes.sum()}")
+    is_in_place = not stream.is_split and dtype != np.bool_
+    values = data.view(dtype) if is_in_place else np.empty(boundaries[-1] - boundaries[0], dtype)
+    unsigned = values.view(f"u{dtype.itemsize}")
+    if dtype == np.bool_:
+        _unpack_bits(data, counts, unsigned)
+    else:
+        _decode_numbers(data, counts, unsigned, stream.is_split, stream.is_zigzag, stream.is_delta)
     return values

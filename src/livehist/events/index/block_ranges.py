@@ -1,9 +1,9 @@
 """Block ranges: the unit in which columns are requested, cached and decoded."""
 
-import functools
 import itertools
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING
 
 import msgspec
 import xxhash
@@ -37,6 +37,12 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
             raise ValueError(
                 f"a block range has {len(self.rows)} bytes of rows and {len(self.checksums)} bytes of checksums"
             )
+        vars(self)["byte_count"] = sum(self.sizes)
+
+    if TYPE_CHECKING:
+
+        @property
+        def byte_count(self) -> int: ...
 
     @property
     def stop(self) -> int:
@@ -51,7 +57,7 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
     def offsets(self) -> list[int]:
         return self._list_column(0)
 
-    @functools.cached_property
+    @property
     def sizes(self) -> list[int]:
         return self._list_column(1)
 
@@ -60,8 +66,8 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
         return list(struct.iter_unpack("qq8x", self.rows))
 
     @property
-    def byte_count(self) -> int:
-        return sum(self.sizes)
+    def block_count(self) -> int:
+        return len(self.rows) // _ROW_SIZE
 
     def _list_column(self, index: int) -> list[int]:
         return memoryview(self.rows).cast("q")[index::3].tolist()
@@ -85,7 +91,8 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
 class BlockRequest(msgspec.Struct, frozen=True, array_like=True):
     """An executor's request to the column cache. `predicted_names` has the branches that its next chunks may read.
 
-    With `omits_misses`, the entry of an uncached block range is empty, and the executor reads it from the file.
+    The entry of an uncached block range is empty, and the executor reads it directly, if the daemon would not cache it
+    or with `omits_misses`.
     """
 
     block_ranges: list[BlockRange]
@@ -109,6 +116,26 @@ def check_request_size(ranges: Sequence[ByteRange]) -> int:
     if len(ranges) > MAX_RANGE_COUNT or byte_count > MAX_REQUEST_BYTES:
         raise InvalidRequestError(f"one read is limited to {MAX_RANGE_COUNT} ranges and {MAX_REQUEST_BYTES} bytes")
     return byte_count
+
+
+def split_ranges(ranges: Sequence[ByteRange]) -> Iterator[list[ByteRange]]:
+    """Yield groups within the limits of one request that hold the bytes of `ranges` in order."""
+    group: list[ByteRange] = []
+    free_bytes = MAX_REQUEST_BYTES
+    for offset, size in ranges:
+        while size > 0:
+            if free_bytes == 0 or len(group) == MAX_RANGE_COUNT:
+                yield group
+                group, free_bytes = [], MAX_REQUEST_BYTES
+            part_size = min(size, free_bytes)
+            group.append((int(offset), int(part_size)))
+            offset, size, free_bytes = offset + part_size, size - part_size, free_bytes - part_size
+    yield group
+
+
+def unpack_ranges(extents: bytes) -> list[ByteRange]:
+    """Return the (offset, size) that `extents` has as 64-bit integers."""
+    return list(struct.iter_unpack("qq", extents))
 
 
 def split_content(content: Buffer, sizes: Iterable[int]) -> list[Buffer]:

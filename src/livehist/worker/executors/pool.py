@@ -205,7 +205,8 @@ class ExecutorPool:
         return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
 
     def measure_read_wait(self, run_id: int) -> float:
-        return max(0.0, time.monotonic() - run.read_requested_at) if (run := self._find_run(run_id)) else 0.0
+        executor = run.executor if (run := self._find_run(run_id)) else None
+        return max(0.0, time.monotonic() - executor.requests.read_requested_at) if executor else 0.0
 
     async def prepare_environment(self, job: Job) -> None:
         with suppress(LivehistError, OSError):
@@ -270,8 +271,8 @@ class ExecutorPool:
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
-                spec = run.build_spec(part_index)
-                executor.read_handler = functools.partial(self._serve_request, run, spec, servers, files)
+                spec = self._reads.add_hints(run.build_spec(part_index))
+                executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files)
                 supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
@@ -283,7 +284,7 @@ class ExecutorPool:
                 run.has_own_timeout = True
             elif not (is_evicted or has_died_idle):
                 if not result.failures:
-                    self._reads.schedule_transcoding(spec, servers, result.column_names, result.usage)
+                    self._reads.finish_run(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
 
@@ -309,11 +310,7 @@ class ExecutorPool:
             return []
         if request.friend_index is not None:
             return await self._friend_reader.serve_read(spec, request)
-        run.read_requested_at = time.monotonic()
-        try:
-            return await self._reads.serve_read(spec, servers, request)
-        finally:
-            run.read_requested_at = math.inf
+        return await self._reads.serve_read(spec, servers, request)
 
     async def _wait_for_resources(self, run: RunState) -> None:
         def has_descriptors() -> bool:
@@ -346,7 +343,7 @@ class ExecutorPool:
             is_reusable = not has_failed and executor.is_alive and not self._exceeds_idle_limits(executor)
             return result
         finally:
-            executor.read_handler, executor.last_used_at = None, time.monotonic()
+            executor.requests.handler, executor.last_used_at = None, time.monotonic()
             if is_reusable:
                 self._idle.release_executor(executor, run.job)
             else:

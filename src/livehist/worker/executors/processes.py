@@ -10,11 +10,9 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 from msgspec.structs import replace
 
-from livehist.errors import LivehistError, ProtocolError, ReadError
 from livehist.executor import protocol
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
@@ -30,13 +28,12 @@ from livehist.system.memory import (
 )
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
+from livehist.worker.reads.request_server import RequestServer
 
-DESCRIPTOR_COUNT = 6  # Those that the daemon holds for one executor.
+DESCRIPTOR_COUNT = 7  # Those that the daemon holds for one executor.
 _MAX_UNTRIMMED_BYTES = 8 << 20  # Trimming a smaller heap costs more page faults than it saves.
 _EXIT_POLL_SECONDS = 0.005
-_FILE_REQUEST_TYPES: Any = protocol.FileRequest
 
-ReadHandler = Callable[[protocol.FileRequest], Awaitable[list[Buffer]]]
 ReadLine = Callable[[str], Awaitable[str]]  # Takes the text that precedes the input.
 
 
@@ -50,7 +47,7 @@ class ExecutorProcess:
         self.has_exceeded_scratch_limit = False
         self.channel = AsyncChannel()
         self.output = OutputCapture()
-        self.read_handler: ReadHandler | None = None
+        self.requests = RequestServer()
         self.last_used_at = time.monotonic()
         self.run_count = 0
         self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
@@ -71,7 +68,9 @@ class ExecutorProcess:
         os.ftruncate(self._status_descriptor, ctypes.sizeof(protocol.SharedStatus))
         self.status = protocol.SharedStatus.from_buffer(mmap.mmap(self._status_descriptor, 0))
         self._read_channel = AsyncChannel()
-        self._read_task: asyncio.Task[None] | None = asyncio.create_task(self._serve_reads(self._read_channel))
+        self._read_task: asyncio.Task[None] | None = asyncio.create_task(
+            self.requests.serve_requests(self._read_channel)
+        )
 
     @property
     def is_alive(self) -> bool:
@@ -220,21 +219,3 @@ class ExecutorProcess:
         for channel in (self.channel, self._read_channel):
             channel.close()
         self.output.close()
-
-    async def _serve_reads(self, channel: AsyncChannel) -> None:
-        try:
-            with suppress(ConnectionError, ProtocolError):
-                while True:
-                    await self._serve_read(channel, (await channel.receive(_FILE_REQUEST_TYPES))[0])
-        finally:
-            channel.close()
-
-    async def _serve_read(self, channel: AsyncChannel, request: protocol.FileRequest) -> None:
-        try:
-            if self.read_handler is None:
-                raise ReadError("the run has ended")
-            buffers = await self.read_handler(request)
-        except LivehistError as error:
-            await channel.send(protocol.ReadReply(str(error)))
-        else:
-            await channel.send(protocol.ReadReply(sizes=tuple(map(len, buffers))), buffers)

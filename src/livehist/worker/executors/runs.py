@@ -1,7 +1,6 @@
 """The state of one call of `execute_run`, which may use several executors in turn."""
 
 import asyncio
-import math
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -26,7 +25,6 @@ class RunState:
         self.ranges: list[Chunk] = spec.chunks.copy()
         self.reservation = Reservation(expected_bytes, self.user)
         self.is_waiting_for_resources = False
-        self.read_requested_at = math.inf  # Finite while its executor waits for the daemon's answer.
         self.has_own_timeout = has_own_timeout
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))

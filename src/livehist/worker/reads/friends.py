@@ -49,7 +49,7 @@ class FriendReader:
             try:
                 is_path = self._directory is None and replica not in self._own_roots
                 location = FileLocation(replica, None) if is_path else self._reads.locate_file(friend_chunk, servers)
-                friend_spec = RunSpec(spec.job, [friend_chunk], [location])
+                friend_spec = replace(spec, chunks=[friend_chunk], locations=[location])
                 self._last_replica_by_name[part.file.name] = replica
                 return await self._reads.serve_read(friend_spec, servers, replace(request, position=0))
             except LivehistError as error:

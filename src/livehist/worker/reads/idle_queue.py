@@ -25,7 +25,7 @@ class IdleQueue:
     def __init__(self, slot_count: int) -> None:
         self._slot_count = slot_count
         self._busy_slot_count = 0
-        self._queued: deque[Callable[[], Awaitable[None]]] = deque()
+        self._queued: deque[Callable[[], Awaitable[None]]] = deque(maxlen=MAX_TASK_COUNT)
         self._running: set[asyncio.Task[None]] = set()
         self._dispatcher: asyncio.Task[None] | None = None
         self._budget_seconds = 0.0
@@ -41,14 +41,11 @@ class IdleQueue:
         finally:
             self._busy_slot_count -= 1
 
-    def add_task(self, task: Callable[[], Awaitable[None]]) -> bool:
-        """Return False if the queue is full."""
-        if len(self._queued) >= MAX_TASK_COUNT:
-            return False
+    def add_task(self, task: Callable[[], Awaitable[None]]) -> None:
+        """A full queue drops its oldest task."""
         self._queued.append(task)
         if self._dispatcher is None or self._dispatcher.done():
             self._dispatcher = asyncio.create_task(self._dispatch_tasks())
-        return True
 
     async def wait_until_empty(self) -> None:
         if self._dispatcher is not None:

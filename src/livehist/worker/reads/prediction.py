@@ -20,9 +20,12 @@ class ColumnPredictor:
             if len(self._usage_by_job_id) > MAX_JOB_COUNT:
                 del self._usage_by_job_id[next(iter(self._usage_by_job_id))]
 
+    def has_names(self, job: Job) -> bool:
+        return job.id in self._usage_by_job_id
+
     def predict_names(self, job: Job) -> frozenset[str]:
         """Return the job's own branches; or else those of its user's last jobs; or else those that most jobs read."""
-        if job.id in self._usage_by_job_id:
+        if self.has_names(job):
             return self._usage_by_job_id[job.id][1]
         history = list(self._usage_by_job_id.values())
         if user_history := [names for user, names in history if user == job.user]:

@@ -65,6 +65,7 @@ class ReaderPool:
         *,
         file_name: str | None = None,
         fetch_index: FetchIndex | None = None,
+        descriptors: Sequence[int] = (),
     ) -> list[Buffer]:
         """Call the reader that keeps `file_name` open, or else the least busy one. A reader that dies is replaced."""
         if file_name is None:
@@ -74,8 +75,8 @@ class ReaderPool:
         reader.call_count += 1
         try:
             with suppress(OSError):
-                return await self._send_request(reader, request, payload, fetch_index)
-            return await self._send_request(reader, request, payload, fetch_index)
+                return await self._send_request(reader, request, payload, fetch_index, descriptors)
+            return await self._send_request(reader, request, payload, fetch_index, descriptors)
         except OSError as error:
             raise ReadError(f"the reader process failed: {error}") from error
         except asyncio.CancelledError:
@@ -86,11 +87,16 @@ class ReaderPool:
             reader.call_count -= 1
 
     async def _send_request(
-        self, reader: _Reader, request: object, payload: Sequence[Buffer], fetch_index: FetchIndex | None
+        self,
+        reader: _Reader,
+        request: object,
+        payload: Sequence[Buffer],
+        fetch_index: FetchIndex | None,
+        descriptors: Sequence[int],
     ) -> list[Buffer]:
         with closing(AsyncChannel()) as channel:
             with channel.peer_socket as peer:
-                self._send_socket(reader, peer)
+                self._send_descriptors(reader, [peer.fileno(), *descriptors])
             await channel.send(request, payload)
             reply, size = await channel.receive(ReadReply, sys.maxsize)
             if reply.needs_index and fetch_index is not None:
@@ -100,12 +106,12 @@ class ReaderPool:
                 raise ReadError(reply.error)
             return split_content(await channel.receive_bytes(size), reply.sizes)
 
-    def _send_socket(self, reader: _Reader, call_socket: socket.socket) -> None:
+    def _send_descriptors(self, reader: _Reader, descriptors: list[int]) -> None:
         if reader.connection is not None:
             with suppress(OSError):  # The reader has died, or is stopped.
-                socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])
+                socket.send_fds(reader.connection, [b"\0"], descriptors)
                 return
         reader.close()
         reader.connection, _ = self.fork_client.fork_child()
         reader.connection.setblocking(False)
-        socket.send_fds(reader.connection, [b"\0"], [call_socket.fileno()])
+        socket.send_fds(reader.connection, [b"\0"], descriptors)

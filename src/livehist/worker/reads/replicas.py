@@ -1,18 +1,30 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
 import asyncio
+import io
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.index.block_ranges import BlockRange, list_byte_ranges, split_content
-from livehist.executor.file_reader import OpenFile, ReadFileIndex, ReadFileRanges
+from livehist.events.index.block_ranges import BlockRange, list_byte_ranges, split_content, split_ranges, unpack_ranges
+from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileIndex, ReadFileRanges
 from livehist.file_service.remote import fetch_url_index, read_remote_blocks, read_remote_index, read_remote_ranges
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.system.linux import write_buffers
+from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.reader_pool import ReaderPool
+from livehist.worker.reads.shared_reads import Destination
+
+
+def _write_content(file: io.FileIO, content: Buffer, offset: int) -> int:
+    try:
+        return write_buffers(file.fileno(), [content], offset)
+    except OSError as error:
+        raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
 
 
 @dataclass
@@ -36,6 +48,14 @@ class ServedReplica:
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         async with self.call_limit:
             return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
+
+    async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
+        offset = destination.offset
+        for ranges in split_ranges(unpack_ranges(extents)):
+            content = await self.read_ranges(ranges)
+            if len(content) != (size := sum(size for _, size in ranges)):
+                raise ReadError(f"a read of {self.file.name} returned {len(content)} bytes, expected {size}")
+            offset = await run_in_thread_if_large(size, _write_content, destination.file, content, offset)
 
 
 @dataclass
@@ -68,9 +88,15 @@ class LocatedReplica:
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         return (await self._call_reader(ReadFileRanges(self.opening, ranges)))[0]
 
-    async def _call_reader(self, request: object) -> list[Buffer]:
+    async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
+        await self._call_reader(CopyFileRanges(self.opening, extents, destination.offset), destination.file.fileno())
+
+    async def _call_reader(self, request: object, *descriptors: int) -> list[Buffer]:
         return await self.readers.call_reader(
-            request, file_name=self.file.name, fetch_index=lambda: fetch_url_index(self.fetch_artifacts, self.file)
+            request,
+            file_name=self.file.name,
+            fetch_index=lambda: fetch_url_index(self.fetch_artifacts, self.file),
+            descriptors=descriptors,
         )
 
 

@@ -28,15 +28,17 @@ from livehist.executor.file_reader import OpenFile, TranscodeBlocks
 from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
-from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
+from livehist.model.files import ColumnPrediction, FileRecord, ReadHints, StorageRoot, is_url
 from livehist.model.queries import Job, Usage
 from livehist.system import hung_paths
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
+from livehist.worker.reads.cache_policy import CachePolicy
 from livehist.worker.reads.idle_queue import IdleQueue
 from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.reader_pool import ReaderPool
 from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplica
+from livehist.worker.reads.shared_reads import ReadIntoBuffer
 
 PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6
@@ -94,6 +96,7 @@ class ReadService:
         self._request_index = request_index
         self._fetch_artifacts = fetch_artifacts
         self._cache = cache or ColumnCache(slot_count)
+        self._policy = CachePolicy(self._cache.capacity_bytes, slot_count)
         self._readers = ReaderPool(slot_count)
         # For URLs under no storage root. `run_local` hides nothing, and reads them with its user's credentials.
         self._url_readers = ReaderPool(slot_count, hidden_paths) if hidden_paths else self._readers
@@ -102,7 +105,7 @@ class ReadService:
         self._call_limits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()  # By storage root.
         self._prefetches: dict[_PrefetchKey, asyncio.Task[LivehistError | None]] = {}
         self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
-        self._scheduled_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
+        self._attempted_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
             _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
         )
         self._first_seen_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By job ID.
@@ -127,13 +130,27 @@ class ReadService:
         if (root := self._roots.get(replica)) is not None:
             location = join_location(root.location, chunk.file.name)
             hung_paths.check_path(location)
-            has_cached_blocks = self._cache.touch_entry(compute_marker_key(chunk))
-            return FileLocation(
-                location, root.index_directory, self._cache.is_persistent, has_cached_blocks, chunk.has_failed_slowly
-            )
+            return FileLocation(location, root.index_directory, chunk.has_failed_slowly)
         if is_url(replica):
             return FileLocation(replica, None, has_failed_slowly=chunk.has_failed_slowly)
         raise ReadError("no node serves this storage root")
+
+    def add_hints(self, spec: RunSpec) -> RunSpec:
+        job, names = spec.job, self.predictor.predict_names(spec.job)
+
+        def is_cached(chunk: Chunk, location: FileLocation | None) -> bool:
+            if _is_path(location):
+                return self._cache.is_persistent and self._cache.touch_entry(compute_marker_key(chunk))
+            return bool(self._prefetched_names.get(_get_prefetch_key(job, chunk)))
+
+        hints = ReadHints(
+            names,
+            not self.predictor.has_names(job),
+            frozenset(item[0].index for item in zip(spec.chunks, spec.locations, strict=True) if is_cached(*item)),
+            frozenset(chunk.index for chunk in spec.chunks if self._is_reused(job, chunk)),
+            self._policy.is_small(job.id),
+        )
+        return replace(spec, hints=hints)
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:
         with suppress(LivehistError):  # The chunk reports it when it runs.
@@ -153,6 +170,9 @@ class ReadService:
     async def serve_read(self, spec: RunSpec, servers: Mapping[str, str], request: ReadRemote) -> list[Buffer]:
         job, chunk = spec.job, spec.get_chunk(request.position)
         replica = self._get_replica(job, chunk, spec.locations[request.position], servers)
+        if isinstance(request, ReadIntoBuffer) and request.destination is not None:
+            await replica.copy_ranges(request.extents, request.destination)
+            return []
         if request.ranges is not None:
             check_request_size(request.ranges)
             return [await replica.read_ranges(request.ranges)]
@@ -168,36 +188,51 @@ class ReadService:
             if not prefetch.cancelled() and (error := prefetch.result()):
                 raise error
         if request.block_ranges is not None:
-            return await self._serve_blocks(replica, request.block_ranges)
+            return await self._serve_blocks(spec, chunk, replica, request.block_ranges)
         return [(await self._load_index(replica, self._predict_columns(job, chunk)))[0]]
 
-    def schedule_transcoding(
-        self, spec: RunSpec, servers: Mapping[str, str], names: frozenset[str], usage: Usage
-    ) -> None:
-        """Queue the branches `names` of the finished chunks for transcoding, unless a hit could not be faster."""
+    def finish_run(self, spec: RunSpec, servers: Mapping[str, str], names: frozenset[str], usage: Usage) -> None:
+        """Record that the finished chunks have read the branches `names`, and queue those worth transcoding."""
+        job, chunks = spec.job, spec.chunks[: usage.chunk_count]
+        reused_chunks = {chunk.index for chunk in chunks if self._policy.is_reused(job.id, chunk, names)}
+        self._policy.record_reads(job.id, chunks, names, usage.node_bytes)
         cpu_seconds = usage.cpu_seconds - usage.startup_seconds
         if not (self._cache.is_persistent and names) or cpu_seconds < usage.chunk_count * MIN_SPEEDUP * REQUEST_SECONDS:
             return
-        for chunk, location in zip(spec.chunks[: usage.chunk_count], spec.locations, strict=False):
-            if (key := (compute_marker_key(chunk), hash(names))) not in self._scheduled_transcodings:
-                replica = self._get_replica(spec.job, chunk, location, servers)
-                is_local = _is_path(location)
-                if self.idle_queue.add_task(functools.partial(self._transcode_chunk, replica, chunk, names, is_local)):
-                    self._scheduled_transcodings[key] = None
+        for chunk, location in zip(chunks, spec.locations, strict=False):
+            if self._policy.allows_transcoding(job.id, is_reused := chunk.index in reused_chunks):
+                replica, is_local = self._get_replica(job, chunk, location, servers), _is_path(location)
+                task = functools.partial(self._transcode_chunk, job.id, is_reused, replica, chunk, names, is_local)
+                self.idle_queue.add_task(task)
 
-    async def _transcode_chunk(self, replica: Replica, chunk: Chunk, names: frozenset[str], is_local: bool) -> None:
+    def _is_reused(self, job: Job, chunk: Chunk) -> bool:
+        names = self.predictor.predict_names(job) if self.predictor.has_names(job) else frozenset()
+        return self._policy.is_reused(job.id, chunk, names)
+
+    async def _transcode_chunk(
+        self, job_id: str, is_reused: bool, replica: Replica, chunk: Chunk, names: frozenset[str], is_local: bool
+    ) -> None:
         """Cache the block ranges in the form that is faster to decode. Nothing is read over the network for this."""
+        key = compute_marker_key(chunk), hash(names)
+        if key in self._attempted_transcodings or not self._policy.allows_transcoding(job_id, is_reused):
+            return
+        self._attempted_transcodings[key] = None
         prediction = ColumnPrediction(names, chunk.start, chunk.stop)
         encoded = (await replica.read_index(prediction))[0] if is_local else await self._load_cached_index(replica)
         index = decode_record(encoded or b"", FileIndex)
-        if index is None or index.is_lzma or index.metadata_stream is not None:  # Parquet has no ROOT frames.
+        if index is None or index.metadata_stream is not None:  # Parquet has no ROOT frames.
             return
         for block_ranges in batch_cacheable_ranges(plan_prediction(index, prediction, SharedSpans())):
             entry_by_range = await self._load_cached_blocks(replica, block_ranges)
             if is_local:
                 entry_by_range |= await _read_missing_blocks(replica, block_ranges, entry_by_range)
-            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=True)
-            if is_local and any(itertools.starmap(is_transcoded, entry_by_range.items())):
+            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=not index.is_lzma)
+            is_faster = any(itertools.starmap(is_transcoded, entry_by_range.items()))
+            if entry_by_range:
+                self._policy.record_transcoding(job_id, is_faster)
+            if not is_faster:
+                return
+            if is_local:
                 self._cache.save_entries({compute_marker_key(chunk): b""})
 
     def _get_replica(
@@ -234,37 +269,42 @@ class ReadService:
         if len(self._prefetches) >= self._max_prefetch_count:
             return False
         replica = self._get_replica(job, chunk, location, servers)
-        self._prefetches[key] = asyncio.create_task(self._prefetch_blocks(key, replica, prediction))
+        self._prefetches[key] = asyncio.create_task(self._prefetch_blocks(job, chunk, replica, prediction))
         self._prefetches[key].add_done_callback(lambda _: self._prefetches.pop(key))
         return True
 
     def _predict_columns(self, job: Job, chunk: Chunk) -> ColumnPrediction:
-        return ColumnPrediction(self.predictor.predict_names(job), chunk.start, chunk.stop)
+        """Only the index is prefetched for a chunk that is not to be cached. Its executor reads ahead by itself."""
+        is_cached = self._policy.is_small(job.id) or self._is_reused(job, chunk)
+        return ColumnPrediction(
+            self.predictor.predict_names(job) if is_cached else frozenset(), chunk.start, chunk.stop
+        )
 
     async def _prefetch_blocks(
-        self, key: _PrefetchKey, replica: Replica, prediction: ColumnPrediction
+        self, job: Job, chunk: Chunk, replica: Replica, prediction: ColumnPrediction
     ) -> LivehistError | None:
         """Return any error, for a read that has waited for it. Nothing is transcoded, as it may never be used."""
         try:
-            index, has_blocks = await self._load_index(replica, prediction)
-            block_ranges = [] if has_blocks else plan_prefetch(decode_record(index, FileIndex), prediction)
-            await self._fetch_blocks(
-                replica,
-                [
-                    block_range
-                    for block_range in block_ranges
-                    if compute_key(replica.cached_file, block_range) not in self._cache
-                ],
-            )
+            index, byte_count = await self._load_index(replica, prediction)
+            block_ranges = [] if byte_count else self._list_uncached_ranges(replica, index, prediction)
+            byte_count += sum(block_range.byte_count for block_range in block_ranges)
+            if self._is_reused(job, chunk) or self._policy.admit_bytes(job.id, byte_count):
+                await self._fetch_blocks(replica, block_ranges)
+            elif block_ranges:
+                prediction = replace(prediction, names=frozenset())
         except LivehistError as error:
             return error
         except Exception:  # The index of a URL comes from an untrusted process.
             logger.exception("cannot prefetch %s", replica.file.name)
-        self._prefetched_names[key] = prediction.names
+        self._prefetched_names[_get_prefetch_key(job, chunk)] = prediction.names
         return None
 
-    async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, bool]:
-        """Return the encoded index, and whether the predicted block ranges arrived with it.
+    def _list_uncached_ranges(self, replica: Replica, index: Buffer, prediction: ColumnPrediction) -> list[BlockRange]:
+        block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction) if prediction.names else []
+        return [item for item in block_ranges if compute_key(replica.cached_file, item) not in self._cache]
+
+    async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, int]:
+        """Return the encoded index, and the size of the predicted block ranges if they arrived with it.
 
         A served file is checked once after the job has arrived, so jobs that wait for a slow server share one check.
         """
@@ -275,7 +315,7 @@ class ReadService:
                 if isinstance(replica, ServedReplica) and self._check_times.get(key, -math.inf) < replica.job_seen_at:
                     await replica.read_ranges([])  # Raises if the file is changed, deleted or no longer readable.
                     self._check_times[key] = started_at
-                return index, False
+                return index, 0
             index, *entries = await replica.read_index(prediction)
             block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
             for block_range, entry in zip(block_ranges, entries, strict=True):
@@ -286,18 +326,20 @@ class ReadService:
             elif index:
                 self._cache.save_entries({key: index})
                 self._check_times[key] = started_at
-            return index, bool(entries)
+            return index, sum(map(len, entries))
 
-    async def _serve_blocks(self, replica: Replica, request: BlockRequest) -> list[Buffer]:
+    async def _serve_blocks(self, spec: RunSpec, chunk: Chunk, replica: Replica, request: BlockRequest) -> list[Buffer]:
         """A corrupt block range is served as it was read, so that the executor reports it with its branch's name."""
         entry_by_range = await self._load_cached_blocks(replica, request.block_ranges)
-        if request.is_lzma and self._cache.is_persistent:  # Transcoding adds little to so slow a decompression.
+        missing_ranges = [block_range for block_range in request.block_ranges if block_range not in entry_by_range]
+        is_reused, byte_count = chunk.index in spec.hints.reused_chunks, sum(item.byte_count for item in missing_ranges)
+        if request.is_lzma and is_reused:  # Transcoding adds little to so slow a decompression.
             entry_by_range |= await _read_missing_blocks(replica, request.block_ranges, entry_by_range)
             entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=False)
-        elif not request.omits_misses:
-            entry_by_range |= await self._fetch_blocks(
-                replica, [block_range for block_range in request.block_ranges if block_range not in entry_by_range]
-            )
+            if isinstance(replica, LocatedReplica) and _is_path(replica.opening.location):
+                self._cache.save_entries({compute_marker_key(chunk): b""})
+        elif not request.omits_misses and (is_reused or self._policy.admit_bytes(spec.job.id, byte_count)):
+            entry_by_range |= await self._fetch_blocks(replica, missing_ranges)
         return [entry_by_range.get(block_range, b"") for block_range in request.block_ranges]
 
     async def _transcode_blocks(

@@ -1,0 +1,71 @@
+"""Which reads are worth the column cache: those of small jobs, which users edit and repeat, and repeated ones."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from cachetools import LRUCache
+
+from livehist.events.cache.column_cache import compute_marker_key
+from livehist.model.chunks import Chunk
+
+# What a job may pass through the daemon at a first read. Per slot, what it may read and still be transcoded.
+SMALL_JOB_BYTES = 64 << 20
+MAX_REJECTION_COUNT = 3  # Of a job's chunks in a row whose transcoded form was not faster.
+MAX_JOB_COUNT = 4096
+_MIN_CHARGED_BYTES = 256 << 10  # Per chunk, which bounds their number.
+
+
+class _EarlierRead(NamedTuple):
+    job_id: str
+    names: frozenset[str]
+    byte_count: int
+
+
+@dataclass
+class _JobReads:
+    read_bytes: int = 0
+    admitted_bytes: int = 0
+    rejection_count: int = 0
+
+
+class CachePolicy:
+    """It remembers only as many chunks as the cache could hold, so a repeated scan that exceeds it is never cached."""
+
+    def __init__(self, capacity_bytes: int, slot_count: int) -> None:
+        self._capacity_bytes = capacity_bytes
+        self._slot_count = slot_count
+        self._earlier_reads = LRUCache[str, _EarlierRead](capacity_bytes, getsizeof=lambda read: read.byte_count)
+        self._jobs = LRUCache[str, _JobReads](MAX_JOB_COUNT)
+
+    def is_reused(self, job_id: str, chunk: Chunk, names: frozenset[str]) -> bool:
+        """Return whether another job has recently read most of the branches `names` of `chunk`."""
+        read = self._earlier_reads.get(compute_marker_key(chunk))
+        if read is None or read.job_id == job_id or self._get_job(job_id).read_bytes > self._capacity_bytes:
+            return False
+        return 2 * len(names & read.names) >= len(names)
+
+    def record_reads(self, job_id: str, chunks: list[Chunk], names: frozenset[str], byte_count: int) -> None:
+        self._get_job(job_id).read_bytes += byte_count
+        for chunk in chunks:
+            if (size := max(byte_count // len(chunks), _MIN_CHARGED_BYTES)) <= self._capacity_bytes:
+                self._earlier_reads[compute_marker_key(chunk)] = _EarlierRead(job_id, names, size)
+
+    def is_small(self, job_id: str) -> bool:
+        return self._get_job(job_id).admitted_bytes <= SMALL_JOB_BYTES
+
+    def admit_bytes(self, job_id: str, byte_count: int) -> bool:
+        """Return whether the job stays small with a first read of `byte_count`. One refusal is final."""
+        self._get_job(job_id).admitted_bytes += byte_count
+        return self.is_small(job_id)
+
+    def allows_transcoding(self, job_id: str, is_reused: bool) -> bool:
+        job = self._get_job(job_id)
+        is_small = job.read_bytes <= SMALL_JOB_BYTES * self._slot_count
+        return (is_reused or is_small) and job.rejection_count < MAX_REJECTION_COUNT
+
+    def record_transcoding(self, job_id: str, is_faster: bool) -> None:
+        job = self._get_job(job_id)
+        job.rejection_count = 0 if is_faster else job.rejection_count + 1
+
+    def _get_job(self, job_id: str) -> _JobReads:
+        return self._jobs.setdefault(job_id, _JobReads())

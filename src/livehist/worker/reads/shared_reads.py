@@ -1,0 +1,90 @@
+"""The daemon's side of `executor.read_buffer`. It relays requests, and none of the bytes of a path or URL."""
+
+import asyncio
+import io
+import socket
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from livehist.errors import LivehistError, ProtocolError, ReadError
+from livehist.executor.protocol import ReadRemote, ReadReply
+from livehist.executor.read_buffer import BUFFER_BYTES, MAX_READ_COUNT, AwaitRead, BufferRequest, OpenBuffer, StartRead
+from livehist.system.channel import AsyncChannel
+from livehist.system.linux import create_sealed_memory_file
+
+MAX_CONCURRENT_READ_COUNT = 4  # Per executor. More would delay the one that it needs first.
+
+
+class Destination(NamedTuple):
+    file: io.FileIO  # It closes with its last reference, so a running read never has a descriptor of another file.
+    offset: int
+
+
+class ReadIntoBuffer(ReadRemote, frozen=True):
+    """A `StartRead` within the daemon. No message is decoded as this type."""
+
+    extents: bytes = b""
+    destination: Destination | None = None
+
+
+class SharedReads:
+    """The buffer and the reads of one executor."""
+
+    def __init__(self) -> None:
+        self._file: io.FileIO | None = None
+        self._limit = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
+        self._running_tasks: set[asyncio.Task[ReadReply]] = set()
+        self._task_by_offset: dict[int, asyncio.Task[ReadReply]] = {}
+
+    async def serve_request(
+        self, channel: AsyncChannel, request: BufferRequest, read: Callable[[ReadRemote], Awaitable[object]]
+    ) -> None:
+        if isinstance(request, StartRead):
+            self._start_read(request, read)
+        elif isinstance(request, AwaitRead):
+            if request.buffer_offset not in self._task_by_offset:
+                raise ProtocolError(f"no read has the buffer_offset {request.buffer_offset}")
+            await channel.send(await self._task_by_offset.pop(request.buffer_offset))
+        else:
+            self._drop_buffer()
+            if isinstance(request, OpenBuffer):
+                with suppress(OSError):
+                    self._file = create_sealed_memory_file("livehist-reads", BUFFER_BYTES)
+                socket.send_fds(channel.socket, [b"\0"], [] if self._file is None else [self._file.fileno()])
+
+    def close(self) -> None:
+        self._drop_buffer()
+        for task in self._running_tasks:
+            task.cancel()
+
+    def _drop_buffer(self) -> None:
+        """Its running reads continue, since cancelling one ends its reader process."""
+        self._file, self._limit, self._task_by_offset = None, asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT), {}
+
+    def _start_read(self, request: StartRead, read: Callable[[ReadRemote], Awaitable[object]]) -> None:
+        file, limit, offset = self._file, self._limit, request.buffer_offset
+        is_excessive = max(len(self._running_tasks), len(self._task_by_offset)) >= 4 * MAX_READ_COUNT
+        if file is None or is_excessive or not 0 <= offset < BUFFER_BYTES or len(request.extents) % 16:
+            raise ProtocolError(f"the read at buffer_offset {offset} is invalid")
+
+        async def read_extents() -> ReadReply:
+            async with limit:
+                try:
+                    if file is not self._file:
+                        raise ReadError("the buffer is closed")
+                    await read(
+                        ReadIntoBuffer(
+                            request.position,
+                            friend_index=request.friend_index,
+                            extents=request.extents,
+                            destination=Destination(file, offset),
+                        )
+                    )
+                except LivehistError as error:
+                    return ReadReply(str(error))
+            return ReadReply()
+
+        self._task_by_offset[offset] = task = asyncio.create_task(read_extents())
+        self._running_tasks.add(task)
+        task.add_done_callback(self._running_tasks.discard)
