@@ -33,12 +33,15 @@ class WorkerTimes(NamedTuple):
     start_seconds: float
     stop_seconds: float
     stolen_fraction: float
+    is_lost: bool  # At any time since its start.
 
 
 class CauseFinder:
     """`workers` are sorted by `stop_seconds`."""
 
-    def __init__(self, workers: Sequence[WorkerTimes], has_lost_workers: bool) -> None:
+    def __init__(self, workers: Sequence[WorkerTimes]) -> None:
+        self._has_lost_workers = any(worker.is_lost for worker in workers)
+        workers = [worker for worker in workers if not worker.is_lost] or workers
         workers = workers[:: 1 + len(workers) // MAX_REFERENCE_WORKERS]
         rates = [_get_cpu_seconds(record) / record.event_count for record, *_ in workers if record.event_count]
         self._seconds_per_event = statistics.median_low(rates or [0.0])
@@ -46,12 +49,13 @@ class CauseFinder:
         parts = list(map(self._divide_time, workers))
         causes = {cause for part in parts for cause in part}
         self._medians = {cause: statistics.median_low(part.get(cause, 0.0) for part in parts) for cause in causes}
-        self._has_lost_workers = has_lost_workers
 
     def find_cause(self, worker: WorkerTimes) -> tuple[str, float]:
         """Return the part of its time that most exceeds the median worker's, and that excess in seconds."""
         parts = self._divide_time(worker).items()
         excess_seconds, cause = max((seconds - self._medians.get(cause, 0.0), cause) for cause, seconds in parts)
+        if worker.is_lost:
+            return "fell silent or restarted", max(0.0, excess_seconds)
         if excess_seconds <= 0:
             return NO_CAUSE, 0.0
         has_long_run = worker.record.longest_run_seconds - self._longest_run_seconds > excess_seconds / 2

@@ -59,7 +59,7 @@ class JobWorkers:
         for record, is_stale in zip(records, is_silent, strict=True):
             if is_final or is_stale:
                 record.running_since, record.running_file = None, ""
-        starts, firsts, lasts, _ = times = self._build_phase_times(records, now)
+        starts, firsts, lasts, _ = times = self._build_phase_times(records, submitted_at, now)
         is_running = np.array([record.running_since is not None for record in records])
         times[2:, is_running] = np.nan
         names = "started a chunk", "finished a chunk", "finished their last chunk", "had its outputs at the leader"
@@ -73,7 +73,7 @@ class JobWorkers:
         stops = np.where(is_running, now, np.fmax(lasts, starts))
         columns = (starts - submitted_at).tolist(), (stops - submitted_at).tolist(), stolen_fractions.tolist()
         is_lost = is_silent | np.array([worker.history.interrupted_at for worker in workers] > starts)
-        last_workers = self._list_last_workers(map(WorkerTimes, records, *columns), bool(is_lost.any()))
+        last_workers = self._list_last_workers(map(WorkerTimes, records, *columns, is_lost.tolist()))
         return TimeBreakdown(
             len(workers),
             int(is_lost.sum()),
@@ -85,11 +85,11 @@ class JobWorkers:
             last_workers=last_workers,
         )
 
-    def _build_phase_times(self, records: Sequence[WorkRecord], now: float) -> Counters:
+    def _build_phase_times(self, records: Sequence[WorkRecord], submitted_at: float, now: float) -> Counters:
         """Return a row per phase and a column per worker, on the leader's clock, with NaN for a phase not reached."""
         times = np.array([(item.started_at, item.first_finished_at, item.last_finished_at) for item in records], float)
         offsets = np.array([worker.history.clock_offset for worker in self._workers.values()])
-        starts, firsts, lasts = np.clip(times.T + offsets, self._started_at, now)
+        starts, firsts, lasts = np.clip(times.T + offsets, submitted_at, now)
         last_chunks = BitMap(record.last_chunk_index for record in records)
         time_by_chunk = {index: time for time, coverage in self._batches for index in coverage & last_chunks}
         arrivals = np.array([time_by_chunk.get(record.last_chunk_index, math.nan) for record in records])
@@ -103,13 +103,13 @@ class JobWorkers:
         hosts = [worker.history.host for worker in workers]
         return summarize_changes(hosts, changes, stop_at - self._started_at), changes
 
-    def _list_last_workers(self, times: Iterable[WorkerTimes], has_lost_workers: bool) -> list[LastWorker]:
+    def _list_last_workers(self, times: Iterable[WorkerTimes]) -> list[LastWorker]:
         """Of the workers that are running, the one with the oldest run is the last."""
         items = sorted(
             zip(self._workers, times, strict=True),
             key=lambda item: (item[1].stop_seconds, -(item[1].record.running_since or 0)),
         )
-        finder, last_workers = CauseFinder([worker for _, worker in items], has_lost_workers), []
+        finder, last_workers = CauseFinder([worker for _, worker in items]), []
         for name, worker in reversed(items[-LAST_WORKER_COUNT:]):
             cause, excess_seconds = finder.find_cause(worker)
             last_workers.append(

@@ -150,15 +150,16 @@ def test_wrong_clock_of_a_worker_changes_nothing(monkeypatch, clock_offset):
 
 
 def test_silent_and_restarted_workers_are_lost_and_keep_their_counters(monkeypatch):
-    cluster = Cluster([Worker(0, chunk_count=20), Worker(1), Worker(2, chunk_count=3)], monkeypatch)
+    cluster = Cluster([Worker(0, chunk_count=20), Worker(1), Worker(2, chunk_count=3), Worker(3, 1)], monkeypatch)
     cluster.run_until(3.5)
     cluster.workers[1].is_silent, cluster.workers[2].incarnation = True, "second"
     cluster.workers[2].restart()
     cluster.run_until(21)
     breakdown = cluster.build_breakdown()
-    assert (breakdown.lost_worker_count, breakdown.total_usage.disk_read_bytes) == (2, 2600e6)
-    assert breakdown.last_workers[0].cause == "had more events, and other workers were lost"
-    assert cluster.machines.measure_recent_usage(time.time()).keys() == {"worker0", "worker2"}
+    assert (breakdown.lost_worker_count, breakdown.total_usage.disk_read_bytes) == (2, 2700e6)
+    causes = [worker.cause for worker in breakdown.last_workers]
+    assert causes == ["had more events, and other workers were lost", *2 * ["fell silent or restarted"]]
+    assert cluster.machines.measure_recent_usage(time.time()).keys() == {"worker0", "worker2", "worker3"}
 
 
 def test_workers_of_one_host_count_its_bytes_once(monkeypatch):
