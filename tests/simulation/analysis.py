@@ -4,7 +4,9 @@ import math
 import zlib
 
 from livehist.errors import ProtocolError
+from livehist.model.subchunks import RANKS_PER_CHUNK
 from livehist.outputs.partial import Partial
+from tests.simulation.divisions import get_chunk, get_defect
 
 
 def _hash_entry(query_id, file_name, entry):
@@ -18,17 +20,18 @@ def compute_checksum(query_id, file_name, start, stop):
 
 def compute_weight(chunk):
     """Return a float from so wide a range that a rounded sum would depend on the merge order."""
-    return math.sin(chunk.rank + 1) * 10.0 ** (chunk.rank * 7 % 24 - 12)
+    position = sum(divmod(chunk.rank, RANKS_PER_CHUNK))
+    return math.sin(position + 1) * 10.0 ** (position * 7 % 24 - 12)
 
 
 def analyze_chunk(query, chunk):
     """`chunk` may be a part. Only the first has the chunk's weight and size; the others name their first entry."""
     checksum = compute_checksum(query.id, chunk.file.name, chunk.start, chunk.stop)
-    if chunk.start > query.plan.chunks[chunk.index].start:
+    if chunk.start > get_chunk(query, chunk.index).start:
         return {"checksum": checksum, "splits": {(chunk.index, chunk.start)}}
     return {
         "checksum": checksum,
-        "weight": [0] if query.defects.get(chunk.index) == "schema" else compute_weight(chunk),
+        "weight": [0] if get_defect(query, chunk.index) == "schema" else compute_weight(chunk),
         query.fixed_bytes: query.bytes_per_chunk,
     }
 

@@ -3,6 +3,7 @@
 It never reads the memory of a server.
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
@@ -22,10 +23,12 @@ from livehist.master.queries.records import (
 )
 from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
+from livehist.model.subchunks import select_descendants
 from livehist.model.view import View
 from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
+from tests.simulation.divisions import get_chunk, get_defect, get_plan_index, list_all_chunks
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.missing_data import check_full_disk, check_missing_chunks, check_partition, is_unstartable
@@ -154,7 +157,8 @@ class Checker:
         self._world.trace(f"{host} RUN {job.id} chunk {chunk.index}")
         history = self.histories[job.query_id]
         history.chunk_start_count += 1
-        age = self._world.kernel.now - history.saved_times.get(chunk.index, math.inf)
+        saved_times = (history.saved_times[index] for index in _select_overlapping(history, chunk.index))
+        age = self._world.kernel.now - min(saved_times, default=math.inf)
         self._world.counts["saved chunk started within the lease window"] += age > 0
         if age > self._lease_window:
             raise Violation("P2", f"{host} started chunk {chunk.index} of {job.id} {age:.3f} s after it was saved")
@@ -218,6 +222,9 @@ class Checker:
         partials = [decode_partial(self._blob_contents[name]) for name in state.blobs]
         if sorted(index for partial in partials for index in partial.coverage) != list(state.coverage):
             raise Violation("P1", f"the blobs of {subject} do not partition its coverage")
+        ranges = sorted(history.query.plan.list_ranges(state.coverage))
+        if any(left[:2] == right[:2] and left[3] > right[2] for left, right in itertools.pairwise(ranges)):
+            raise Violation("P1", f"{subject} covers events twice: {ranges}")
         for partial in partials[-1:]:
             _check_outputs(history.query, partial.coverage, partial.outputs.to_user(), f"the blob of {subject}")
         if self.derived is not None:
@@ -253,7 +260,7 @@ class Checker:
                 raise Violation("P4", f"{subject} fails a correct analysis: {state.info.error}")
         # A query with derived files completes in a commit of its own, after it has published them.
         may_be_unpublished = self.derived is not None and status not in (Status.COMPLETE, Status.INCOMPLETE)
-        is_covered = state.coverage == query.plan.all_chunks
+        is_covered = state.coverage == list_all_chunks(query, state.coverage)
         if (status is Status.COMPLETE) != is_covered and query.plan.chunks and not may_be_unpublished:
             raise Violation("P4", f"{subject} has the status {status} with coverage {format_value(state.coverage)}")
         if status is Status.INCOMPLETE:
@@ -296,6 +303,13 @@ class Checker:
             self.derived.forget_query(history.query.id)
 
 
+def _select_overlapping(history, index):
+    """Return the saved chunks that share events with the chunk `index`."""
+    saved = BitMap(item for item in history.saved_times if get_plan_index(item) == get_plan_index(index))
+    ancestors = [item for item in saved if select_descendants(BitMap([index]), BitMap([item]))]
+    return [*ancestors, *select_descendants(saved, BitMap([index]))]
+
+
 def _check_splits(query, partial, subject):
     if not query.memory_per_entry and not partial.splits:
         return
@@ -303,7 +317,8 @@ def _check_splits(query, partial, subject):
     if listed != (executed := partial.outputs.to_user().get("splits", set())):
         raise Violation("P4", f"{subject} lists the splits {sorted(listed)}, but was computed with {sorted(executed)}")
     for index, entries in partial.splits.items():
-        chunk, max_length = query.plan.chunks[index], min(EXECUTOR_LIMITS) // query.memory_per_entry[index]
+        chunk = get_chunk(query, index)
+        max_length = min(EXECUTOR_LIMITS) // query.memory_per_entry[get_plan_index(index)]
         if not set(entries) <= _list_forced_splits(chunk.start, chunk.stop, max_length):
             raise Violation("invariant", f"{subject} splits chunk {index} at {entries}, although larger parts fit")
 
@@ -319,10 +334,10 @@ def _check_outputs(query, coverage, outputs, subject):
     ranges = query.plan.list_ranges(coverage)
     expected = {
         "checksum": sum(compute_checksum(query.id, name, start, stop) for _, name, start, stop in ranges),
-        "weight": math.fsum(compute_weight(query.plan.chunks[index]) for index in coverage),
+        "weight": math.fsum(compute_weight(get_chunk(query, index)) for index in coverage),
         query.fixed_bytes: query.bytes_per_chunk * len(coverage),
     }
-    if len(coverage) == 1 and query.defects.get(coverage.min()) == "schema":
+    if len(coverage) == 1 and get_defect(query, coverage.min()) == "schema":
         expected["weight"] = [0]
     if query.memory_per_entry:
         outputs = {key: value for key, value in outputs.items() if key != "splits"}

@@ -8,6 +8,7 @@ from livehist.model.codec import decode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, list_part_files
 from livehist.model.files import Manifest
 from livehist.model.queries import Status
+from tests.simulation.divisions import list_all_chunks
 from tests.simulation.kernel import Violation
 from tests.simulation.missing_data import was_detached
 
@@ -82,10 +83,11 @@ class DerivedChecker:
         }
         plan, ranges = history.query.plan, re.findall(r"^(\S+) \[(\d+), (\d+)\): ", state.info.error, re.MULTILINE)
         reported_rows = set(list_rows((name, int(start), int(stop)) for name, start, stop in ranges))
-        chunk_rows = [set(list_rows([(chunk.file.name, chunk.start, chunk.stop)])) for chunk in plan.chunks]
+        chunks = plan.build_chunks(all_chunks := list_all_chunks(history.query, state.coverage))
+        chunk_rows = [set(list_rows([(chunk.file.name, chunk.start, chunk.stop)])) for chunk in chunks]
         if not reported_rows or any(rows & reported_rows and not rows & lost_rows for rows in chunk_rows):
             raise Violation("P4", f"{subject} reports {ranges} as lost, but their files were reachable")
-        if state.coverage != plan.all_chunks or state.missing_chunks_by_reason:
+        if state.coverage != all_chunks or state.missing_chunks_by_reason:
             raise Violation("P4", f"{subject} reports lost files, but does not cover all chunks and miss none")
 
     def forget_query(self, query_id):

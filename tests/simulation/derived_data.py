@@ -135,7 +135,7 @@ class DerivedNode:
     def set_splits(self, job_id, splits):
         """The rows of a simulated chunk do not depend on its splits."""
 
-    async def execute_run(self, job, chunks, servers, run_id):
+    async def execute_run(self, job, chunks, servers, run_id, may_divide):
         """Recompute the only chunk."""
         (chunk,) = chunks
         if (chunk.file.name, chunk.file.replicas[0]) in self._world.scenario.corrupt_replicas:

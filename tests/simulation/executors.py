@@ -8,6 +8,7 @@ from contextlib import suppress
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError, OutputError, ReadError
+from livehist.executor.protocol import ChunkDivision
 from livehist.file_service.remote import read_remote_ranges
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
@@ -18,17 +19,19 @@ from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.shares import Reservation
 from tests.simulation.analysis import analyze_chunk
+from tests.simulation.divisions import draw_depth, get_chunk, get_defect, get_plan_index
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import SimulatedMemory
 from tests.simulation.timed_executors import TimedExecutors
 
 SLOW_WORKER_FACTOR = 20
 STARTUP_RETRY_SECONDS = 0.5
+PROBE_SECONDS = 0.05
 BYTES_READ_PER_CHUNK = 1_000_000
 
 
 def _compute_fraction(query, part):
-    chunk = query.plan.chunks[part.index]
+    chunk = query.plan.chunks[get_plan_index(part.index)]
     return (part.stop - part.start) / (chunk.stop - chunk.start)
 
 
@@ -82,6 +85,11 @@ class SimulatedExecutors(TimedExecutors):
         result.usage.startup_seconds = run.measure_active_seconds()
         while chunk := await self.start_next_chunk(run):
             self._record_start(run, chunk)
+            if depth := draw_depth(self._world, self._host, chunk):
+                self._world.counts["chunk divided"] += 1
+                await run.spend_seconds(PROBE_SECONDS)
+                result.division = ChunkDivision(chunk.index, depth)
+                break
             result.usage.chunk_count += 1
             if failure := await self._run_chunk(job, run, chunk, servers, partial):
                 self._checker.record_failure(job, failure)
@@ -127,14 +135,14 @@ class SimulatedExecutors(TimedExecutors):
         return next(iter(result.failures), None)
 
     async def _run_part(self, query, run, reservation, part):
-        if _compute_fraction(query, part) < 1 and get_time() > self._lease_deadline:
+        if part.list_entries() != get_chunk(query, part.index).list_entries() and get_time() > self._lease_deadline:
             return RunResult()
         compute = functools.partial(self._compute_part, query, run, part)
-        if not (byte_count := query.memory_per_entry.get(part.index, 0) * (part.stop - part.start)):
+        if not (byte_count := query.memory_per_entry.get(get_plan_index(part.index), 0) * (part.stop - part.start)):
             await compute()
         elif oversized := await self._memory.allocate_memory(run, reservation, part, byte_count, compute):
             return oversized
-        defect = query.defects.get(part.index)
+        defect = get_defect(query, part.index)
         if defect == "crash" or self._world.draw_fault("executor crash"):
             return RunResult(failures=[ChunkFailure(part.index, FailureKind.CRASH, "the executor crashed")])
         if defect == "exception":
@@ -148,7 +156,7 @@ class SimulatedExecutors(TimedExecutors):
 
     async def _compute_part(self, query, run, part):
         world = self._world
-        seconds = cpu_seconds = query.chunk_seconds[part.index] * _compute_fraction(query, part)
+        seconds = cpu_seconds = query.chunk_seconds[get_plan_index(part.index)] * _compute_fraction(query, part)
         if world.has_condition("slow worker", self._host):
             seconds += min(seconds * SLOW_WORKER_FACTOR, world.faults_end_at - world.kernel.now)
         # Chunks with an odd index wait instead of computing, so long ones are duplicated.

@@ -3,6 +3,7 @@
 from livehist.master.availability import MAX_CRASH_COUNT
 from livehist.model.files import is_url
 from livehist.model.queries import Status
+from tests.simulation.divisions import get_chunk, list_all_chunks
 from tests.simulation.kernel import Violation
 
 # A worker may spend 1.5 s on each of two other sub-masters before it reaches its own, which then tells the master.
@@ -38,11 +39,11 @@ def check_missing_chunks(world, history, state):
     if all("no space" in reason.lower() for reason in state.missing_chunks_by_reason):
         check_full_disk(world, job_id, history.started_at, timeout)
         return
-    for index in query.plan.all_chunks - state.coverage:
+    for index in list_all_chunks(query, state.coverage, *state.missing_chunks_by_reason.values()) - state.coverage:
         if history.crash_counts[job_id, index] >= MAX_CRASH_COUNT:
             world.counts["chunk missing after repeated crashes"] += 1
             continue
-        file = query.plan.chunks[index].file
+        file = get_chunk(query, index).file
         for replica in file.replicas:
             failure_times = history.read_failure_times[job_id, index, replica]
             if _was_unreachable(world, replica, history.started_at):

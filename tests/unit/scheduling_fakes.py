@@ -22,7 +22,7 @@ def build_job(replicas_by_file):
         FileRecord(f"{index}.root", "Events", 1, 10, str(index).encode(), (0, 10), tuple(replicas))
         for index, replicas in enumerate(replicas_by_file)
     ]
-    return Job("job", "query", "user", Code(""), QueryOptions(), {}), ChunkPlan({"data": files})
+    return Job("job", "query", "user", Code(""), QueryOptions(), {}), ChunkPlan({"data": files}, version=4)
 
 
 def build_estimate(chunk_seconds):

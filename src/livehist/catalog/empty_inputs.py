@@ -56,8 +56,10 @@ class SkippedInputs:
 
 def build_empty_chunks(plan: ChunkPlan, file_by_input: dict[str, FileRecord]) -> list[Chunk]:
     """Their indexes and ranks follow those of `plan`."""
-    items = enumerate(file_by_input.items(), start=len(plan.all_chunks))
-    return [Chunk(index, index, name, file, 0, 0) for index, (name, file) in items]
+    return [
+        Chunk(plan.undivided_count + position, plan.next_rank + position, name, file, 0, 0)
+        for position, (name, file) in enumerate(file_by_input.items())
+    ]
 
 
 def add_new_datasets(parts_by_target: PartsByTarget, new_parts: PartsByTarget, owner: str) -> PartsByTarget:

@@ -1,10 +1,12 @@
 """A parent's record of where the chunks of one job are. The master and the sub-master use the same one."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
 from livehist.model.job_reports import JobReport
+from livehist.model.subchunks import Division, find_division, select_subchunks
 from livehist.outputs.partial import are_disjoint
 
 
@@ -28,10 +30,12 @@ class Ledger:
     """Keeps `pending` equal to `owned` - `received` - the chunks of every holder.
 
     `owned` are the unsaved chunks that this node is responsible for, and `received` those whose outputs it has.
-    Several holders may work on a chunk, but only one can claim it.
+    Several holders may work on a chunk, but only one can claim it. When a child reports subchunks of an unclaimed
+    chunk, they replace it in `owned`, which thus never has an event twice. `on_division` is called before that.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, on_division: Callable[[Division], None] = lambda _: None) -> None:
+        self._on_division = on_division
         self.owned = BitMap()
         self.pending = BitMap()
         self.claimed = BitMap()
@@ -54,6 +58,15 @@ class Ledger:
         for bitmap in (self.owned, self.pending, self.claimed, self.received, self.duplicated):
             bitmap.difference_update(chunks)
 
+    def adopt_subchunks(self, chunks: BitMap) -> None:
+        """Divide the unclaimed chunks of which `chunks` has subchunks. Any other holder of those loses them."""
+        if not (unknown := select_subchunks(chunks) - self.owned):
+            return
+        if (division := find_division(self.owned - self.claimed - self.received, unknown)).divided:
+            self._on_division(division)
+            self.remove_chunks(division.divided)
+            self.add_chunks(division.subchunks)
+
     def assign_chunks(self, name: str, chunks: BitMap, directive_sequence: int) -> None:
         holder = self._get_holder(name)
         holder.unconfirmed.append((directive_sequence, chunks))
@@ -69,7 +82,7 @@ class Ledger:
         holder.unconfirmed = [item for item in holder.unconfirmed if item[0] > acknowledged_sequence]
         holder.delivered &= self.received
         holder.yielded &= job_report.finished
-        held = job_report.working | job_report.finished
+        self.adopt_subchunks(held := job_report.working | job_report.finished)
         for _, chunks in holder.unconfirmed:
             held |= chunks
         self._hold_chunks(holder, held)
@@ -92,6 +105,7 @@ class Ledger:
 
     def accept_delivery(self, name: str, coverage: BitMap) -> bool:
         """Decide whether a partial from `name` may be merged. One that overlaps anything is rejected whole."""
+        self.adopt_subchunks(coverage)  # The partial may overtake the report.
         holder = self.holders.get(name) or Holder()
         excluded = (coverage - self.owned) | self.received | (self.claimed - holder.claimed)
         if not coverage or not are_disjoint(coverage, excluded):

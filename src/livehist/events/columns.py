@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn, Self
 
 import awkward as ak
@@ -51,6 +51,7 @@ class ChunkColumns:
         self.branch_names = self.schema.names
         self.read_error: ReadError | None = None
         self.omits_empty_files, self.empty_file_share = False, 1.0  # See `Chunk`.
+        self.on_read: Callable[[Sequence[str]], None] | None = None  # Gets the branches that the analysis requests.
         self._fetcher = fetcher
         self._used_names = used_names
         spans = cache.select_spans(file)
@@ -82,6 +83,9 @@ class ChunkColumns:
 
     def is_parquet_branch(self, name: str) -> bool:
         return self.index.is_parquet
+
+    def estimate_entry_bytes(self, name: str) -> float:
+        return self.index.estimate_entry_bytes(self.get_branch(name))
 
     def _check_refusal(self, name: str) -> None:
         """Raise `InvalidRequestError` if `name` is a branch, friend's branch or alias that cannot be read."""
@@ -119,6 +123,8 @@ class ChunkColumns:
         branch = self.get_branch(name)
         if branch.name not in self._layouts:
             if branch.layout not in _NUMERIC_LAYOUTS:
+                if self.on_read is not None:
+                    self.on_read([branch.name])
                 self._layouts[branch.name] = self._read_structured(branch)
             else:
                 self._layouts[branch.name] = self._build_layout(self.read_buffers([name])[0])
@@ -127,6 +133,8 @@ class ChunkColumns:
     def read_buffers(self, names: Sequence[str]) -> list[ColumnBuffers]:
         """Return (offsets or None, values) for columns of numbers or lists of numbers, with one vectored read."""
         branches = [self.get_branch(name) for name in names]
+        if self.on_read is not None:
+            self.on_read([branch.name for branch in branches])
         for branch in branches:
             if branch.layout not in _NUMERIC_LAYOUTS and branch.name not in self._buffers:
                 self._buffers[branch.name] = self._extract_buffers(branch)

@@ -165,6 +165,13 @@ class ComposedColumns(ChunkColumns):
         readers, _ = self._find_readers(self.get_branch(name))
         return (readers[0].index if readers else self.index).is_parquet
 
+    def estimate_entry_bytes(self, name: str) -> float:
+        if name in self._partition_values:
+            return 0.0
+        readers, file_name = self._find_readers(self.get_branch(name))
+        index = readers[0].index if readers else self.index
+        return index.estimate_entry_bytes(index.get_schema()[file_name]) if file_name in index.get_schema() else 0.0
+
     def _list_fetchers(self) -> list[BlockFetcher]:
         return [self._fetcher, *(reader.fetcher for readers in self._readers_by_friend.values() for reader in readers)]
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from numba.core.event import install_timer
+from numba.core.event import Event, Listener, install_listener, install_timer
 
 from livehist.analysis_state.environment import set_analysis_variables
 from livehist.analysis_state.global_generators import compute_seed
@@ -23,6 +23,7 @@ from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import is_local
+from livehist.executor.call_timing import measure_call_cost
 from livehist.executor.console import ConsoleInput, debug_error
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.loader import AnalysisLoader
@@ -35,6 +36,8 @@ from livehist.executor.protocol import (
     FILES_DIRECTORY,
     MEMORY_ERROR_EXIT_CODE,
     AssignCode,
+    CallCost,
+    ChunkDivision,
     FileRequest,
     RunReport,
     RunSpec,
@@ -42,6 +45,7 @@ from livehist.executor.protocol import (
     TrimHeap,
     list_imported_libraries,
 )
+from livehist.executor.read_limit import ReadLimit, WrapMonitor
 from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
@@ -91,6 +95,19 @@ def _measure_merge(usage: Usage) -> Iterator[None]:
     usage.merge_seconds += time.monotonic() - started_at
 
 
+class _StartupListener(Listener):
+    """Publishes when numba compiles, so that the daemon does not take that time for a slow call."""
+
+    def __init__(self, status: SharedStatus) -> None:
+        self._status = status
+
+    def on_start(self, event: Event | None = None) -> None:
+        self._status.startup_depth += 1
+
+    def on_end(self, event: Event | None = None) -> None:
+        self._status.startup_depth -= 1
+
+
 class Executor:
     def __init__(
         self,
@@ -126,6 +143,8 @@ class Executor:
         self._profiler = Profiler(str(self._files_directory))
         self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)
         self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
+        self._read_limit = ReadLimit(Path(assignment.scratch_directory))
+        self._startup_listener = _StartupListener(status)
 
     def serve_runs(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
@@ -151,12 +170,19 @@ class Executor:
             self._status.chunk_position = position
             if position >= self._status.chunk_limit or started_at > self._status.lease_deadline:
                 break
+            if spec.is_timing:
+                report = msgspec.structs.replace(report, call_cost=self._measure_call_cost(spec, report.usage))
+                break
             self._log_chunk_start(spec.job, chunk)
             report.usage.chunk_count += 1
             if position >= self._prefetched_position:
                 self._sources.close_other_files(position)
                 self._prefetch_batch(spec, position)
-            if failure := self._run_chunk(spec, position, total, report.usage):
+            if isinstance(failure := self._run_chunk(spec, position, total, report.usage), ChunkDivision):
+                report.usage.chunk_count -= 1
+                report = msgspec.structs.replace(report, division=failure)
+                break
+            if failure:
                 report.failures.append(failure)
                 if failure.kind.ends_run:
                     break
@@ -184,16 +210,33 @@ class Executor:
             gc.collect(1)
             self._collected_at = time.monotonic()
 
-    def _run_chunk(self, spec: RunSpec, position: int, total: RunSum, usage: Usage) -> ChunkFailure | None:
+    def _measure_call_cost(self, spec: RunSpec, usage: Usage) -> CallCost | None:
+        run_probe = functools.partial(self._analyze_part, spec, 0, usage, None)
+        with suppress(_UnreadableChunkError, SystemExit):
+            return measure_call_cost(spec.chunks[0], run_probe, self._loader.has_drawn_numbers, usage)
+        return None
+
+    def _run_chunk(
+        self, spec: RunSpec, position: int, total: RunSum, usage: Usage
+    ) -> ChunkFailure | ChunkDivision | None:
         chunk = spec.chunks[position]
         if spec.job.combination is not None:
             return self._combine_parts(chunk, spec.job.combination, total)
-        try:
-            is_splittable = spec.job.options.split_version and spec.part_index is None
-            if not (is_splittable and self._run_parts(spec, position, total, usage)):
-                value = self._analyze_part(spec, position, usage, self._read_channel, chunk, call_unmonitored)
+        is_splittable = spec.job.options.split_version and spec.part_index is None
+
+        def add_outputs(wrap_monitor: WrapMonitor) -> None:
+            if not (is_splittable and self._run_parts(spec, position, total, usage, wrap_monitor)):
+                monitor = wrap_monitor(call_unmonitored)
+                value = self._analyze_part(spec, position, usage, self._read_channel, chunk, monitor)
                 with _measure_merge(usage):
                     total.add_chunk(chunk, value)
+
+        try:
+            run_probe = functools.partial(self._analyze_part, spec, position, usage, None)
+            if not (is_splittable and spec.is_divisible):
+                add_outputs(lambda monitor: monitor)
+            elif depth := self._read_limit.process_chunk(chunk, add_outputs, run_probe):
+                return ChunkDivision(chunk.index, depth)
         except MemoryError:
             os._exit(MEMORY_ERROR_EXIT_CODE)  # A merge may have been interrupted.
         except _UnreadableChunkError as error:
@@ -206,7 +249,7 @@ class Executor:
             return failures.mark_skipped(failure) if is_skipped else failure
         return None
 
-    def _run_parts(self, spec: RunSpec, position: int, total: RunSum, usage: Usage) -> bool:
+    def _run_parts(self, spec: RunSpec, position: int, total: RunSum, usage: Usage, wrap_monitor: WrapMonitor) -> bool:
         """Add the chunk to `total`, in parts if it has large arrays. Return False if it has to run whole instead."""
         chunk = last_part = spec.chunks[position]
         part_sum: Partial | None = None
@@ -216,7 +259,7 @@ class Executor:
             nonlocal last_part
             last_part = part
             channel = self._read_channel if part == chunk else DeferredChannel(deferred_requests, part.start)
-            return self._analyze_part(spec, position, usage, channel, part, monitor)
+            return self._analyze_part(spec, position, usage, channel, part, wrap_monitor(monitor))
 
         run_probe = functools.partial(self._analyze_part, spec, position, usage, None)
         try:
@@ -273,6 +316,8 @@ class Executor:
         if not self._reader.predict_names():
             return
         for count, chunk in enumerate(spec.chunks[position : position + MAX_READAHEAD_COUNT]):
+            if spec.is_divisible and self._read_limit.expects_division(chunk):
+                return
             self._prefetched_position = position + count
             try:
                 source = self._sources.select_source(position + count)
@@ -328,9 +373,14 @@ class Executor:
         with ExitStack() as opened_part:
             columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             load_start = time.monotonic()
+            self._status.startup_depth = 1
             reset_state()
+            self._status.startup_depth = 0
             record_startup(time.monotonic() - load_start)
-            with install_timer("numba:compiler_lock", record_startup):  # Otherwise the file would count as costly.
+            with (  # Otherwise the file would count as costly.
+                install_timer("numba:compiler_lock", record_startup),
+                install_listener("numba:compiler_lock", self._startup_listener),
+            ):
                 if channel is None:
                     return run_chunk()
                 value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)

@@ -2,8 +2,9 @@
 
 import ctypes
 import sys
+from typing import Annotated
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import BlockRequest
@@ -135,12 +136,27 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     locations: list[FileLocation | None]
     part_index: int | None = None  # If the only chunk is a part that the daemon has split off. It is run whole.
     hints: ReadHints = ReadHints()
+    is_divisible: bool = False  # The run may end with a `ChunkDivision`.
+    is_timing: bool = False  # The run only measures the `CallCost` of its chunk.
 
     def get_chunk(self, position: int) -> Chunk:
         """`position` may come from an executor."""
         if not 0 <= position < len(self.chunks):
             raise ReadError(f"the run has no chunk at position {position}")
         return self.chunks[position]
+
+
+class ChunkDivision(Struct, frozen=True, array_like=True):
+    """The chunk `index` has not been processed, and is to be replaced by its subchunks at `depth`."""
+
+    index: int
+    depth: int
+
+
+class CallCost(Struct, frozen=True, array_like=True):
+    fixed_seconds: Annotated[float, Meta(ge=0)]
+    event_seconds: Annotated[float, Meta(ge=0, le=1e9)]
+    draws_numbers: bool
 
 
 class RunReport(Struct, frozen=True, array_like=True):
@@ -151,6 +167,8 @@ class RunReport(Struct, frozen=True, array_like=True):
     column_names: frozenset[str] = frozenset()  # The branches that the last few chunks have read.
     libraries: frozenset[str] = frozenset()  # The keys of `MODULES_BY_LIBRARY` that the executor has had to import.
     profile: Profile | None = None
+    division: ChunkDivision | None = None  # Of the last chunk that the run has started.
+    call_cost: CallCost | None = None
 
 
 class ReadRemote(Struct, frozen=True, array_like=True, tag=True):
@@ -223,4 +241,5 @@ class SharedStatus(ctypes.Structure):
         ("chunk_position", ctypes.c_int64),
         ("reading_position", ctypes.c_int64),
         ("repetition_count", ctypes.c_int64),  # Written by the executor: its further calls for checks of the analysis.
+        ("startup_depth", ctypes.c_int64),  # Written by the executor: positive while it loads or compiles code.
     )

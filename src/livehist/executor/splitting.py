@@ -72,6 +72,26 @@ def discard_printed_text() -> Iterator[None]:
         yield
 
 
+def select_events(chunk: Chunk, first: int, end: int) -> Chunk:
+    """Return the part of `chunk` that has its events [first, end)."""
+    entries = chunk.list_entries()
+    start, stop = entries[first] if first else chunk.start, entries[end] if end < len(entries) else chunk.stop
+    return replace(chunk, start=start, stop=stop)
+
+
+class InterruptionCheck:
+    """Create it when a call starts. One that has threads to join or files to delete must run to its end."""
+
+    def __init__(self, scratch_directory: Path) -> None:
+        self._scratch_directory = scratch_directory
+        self._started_at_ns = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+
+    def can_interrupt(self) -> bool:
+        paths = [path for path in self._scratch_directory.glob("*/**/*") if not path.is_symlink()]
+        paths.append(Path("/tmp"))  # A new file changes the time of its directory.
+        return threading.active_count() == 1 and all(path.stat().st_ctime_ns < self._started_at_ns for path in paths)
+
+
 def _find_call_site() -> CallSite | None:
     """Return where the analysis allocates the current array, or None if it is exempt or in another thread."""
     site: list[tuple[str, int]] = []
@@ -120,10 +140,10 @@ class _Attempt:
         self._probe = probe
         self._scratch_directory = scratch_directory
         self._cause: _Allocation | None = None
-        self._started_at_ns = 0
+        self._check: InterruptionCheck
 
     def call_analysis(self, analysis: Callable[[Any], Any], events: Any) -> Any:
-        self._started_at_ns = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+        self._check = InterruptionCheck(self._scratch_directory)
         try:
             with intercept_allocations(LARGE_ARRAY_BYTES, self._check_allocation):
                 return call_unmonitored(analysis, events)
@@ -137,13 +157,7 @@ class _Attempt:
         self.has_large_array, allocation = True, _Allocation(site, byte_count)
         if self._probe is None or self._probe.requires_split(allocation):
             self._cause = allocation
-        return self._cause is not None and self._can_interrupt()
-
-    def _can_interrupt(self) -> bool:
-        """A call that has threads to join or files to delete runs to its end instead."""
-        paths = [path for path in self._scratch_directory.glob("*/**/*") if not path.is_symlink()]
-        paths.append(Path("/tmp"))  # A new file changes the time of its directory.
-        return threading.active_count() == 1 and all(path.stat().st_ctime_ns < self._started_at_ns for path in paths)
+        return self._cause is not None and self._check.can_interrupt()
 
 
 class ChunkSplitter:
@@ -156,18 +170,14 @@ class ChunkSplitter:
         entries = chunk.list_entries()
         probe_length = math.ceil(len(entries) / PROBE_DIVISOR)
 
-        def select_part(first: int, end: int) -> Chunk:
-            start, stop = entries[first] if first else chunk.start, entries[end] if end < len(entries) else chunk.stop
-            return replace(chunk, start=start, stop=stop)
-
         def measure_probe() -> _Probe:
-            run_probe(select_part(0, probe_length), (probe := _Probe()).call_analysis)
+            run_probe(select_events(chunk, 0, probe_length), (probe := _Probe()).call_analysis)
             return probe
 
         probe = measure_probe() if self._expects_constant_array else None
         first, length = 0, len(entries)
         while True:
-            part, attempt = select_part(first, first + length), _Attempt(probe, self._scratch_directory)
+            part, attempt = select_events(chunk, first, first + length), _Attempt(probe, self._scratch_directory)
             try:
                 value = run_part(part, attempt.call_analysis if length > 2 * probe_length else call_unmonitored)
             except _LargeArrayError as error:

@@ -10,6 +10,7 @@ import tempfile
 import threading
 import time
 import uuid
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -106,6 +107,7 @@ class _LocalPool:
             memory_limit_bytes=psutil.virtual_memory().total,
             idle_executors_per_slot=2,
             template_hash_secret=get_hash_secret() if can_set_hash_secret() else b"",
+            shortens_calls=False,
         )
         atexit.register(self._close, os.getpid())
         self._run_coroutine(self._pool.start())
@@ -172,13 +174,14 @@ class _LocalRun:
         self._usage = Usage()
         self.missing_chunks_by_reason: dict[str, BitMap] = {}
         self._pool, self._job, self._plan, self._root = pool, job, plan, root
-        self._pending = {chunk.index: chunk for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank)}
+        self._pending = OrderedDict((chunk.index, chunk) for chunk in sorted(plan.chunks, key=lambda chunk: chunk.rank))
         self._indexed_files: set[FileRecord] = set()
-        self._attempt_counts = [0] * len(plan.chunks)
+        self._attempt_counts: Counter[int] = Counter()
 
     def process_chunks(self) -> None:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
-            self._add_result(self._pool.execute_run(RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)))))
+            spec = RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)), is_divisible=True)
+            self._add_result(self._pool.execute_run(spec))
 
     def process_empty_inputs(self, files_by_dataset: FilesByDataset) -> tuple[PartsByTarget, list[str]]:
         """Return all derived files of the run, and the empty inputs for which the analysis may have omitted some."""
@@ -221,7 +224,7 @@ class _LocalRun:
         return FileLocation(location, self._pool.index_directory)
 
     def _add_result(self, result: RunResult) -> None:
-        if result.partial is None and not result.failures:
+        if not result.list_attempted_chunks():
             raise UnavailableError(result.printed_text.strip())
         sys.stdout.write(result.printed_text)
         self._usage.add(result.usage)
@@ -233,6 +236,10 @@ class _LocalRun:
                 raise QueryFailedError(str(error)) from None
             for index in result.partial.coverage:
                 del self._pending[index]
+        if result.division is not None:
+            for subchunk in reversed(self._pending.pop(result.division.index).list_subchunks(result.division.depth)):
+                self._pending[subchunk.index] = subchunk
+                self._pending.move_to_end(subchunk.index, last=False)
         for failure in result.failures:
             if failure.kind is FailureKind.USER:
                 raise QueryFailedError(failure.message)

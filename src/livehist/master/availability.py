@@ -16,6 +16,7 @@ from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.failures import explain_missing_chunk
 from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.model.subchunks import Division
 from livehist.model.urls import strip_credentials
 from livehist.scheduling.constants import READER_COUNT
 
@@ -81,6 +82,12 @@ class Availability:
     @property
     def _retry_seconds(self) -> float:
         return min(self._backoff_seconds, MAX_RETRY_SECONDS)
+
+    def set_divided_plan(self, plan: ChunkPlan, division: Division) -> None:
+        """The subchunks start without failures."""
+        self._plan, self._topology_version = plan, None
+        self.blocked = self.blocked - division.divided
+        self.readable = self.readable - division.divided
 
     def record_failure(
         self, failure: ChunkFailure, site: Child, remaining: BitMap, now: float, attempt_seconds: float = 0.0

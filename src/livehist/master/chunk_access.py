@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from livehist.catalog.friends import list_with_friends
 from livehist.control.parent import Child
@@ -33,9 +32,8 @@ class ChunkAccess:
         if user != query.user:  # Not the administrator either, on whose machine the code would run.
             raise AuthenticationError(f"only user {query.user!r} may debug query {query.id}")
         plan = await self._table.load_plan(query.plan_key)
-        if request.chunk_index not in range(len(plan.all_chunks)):
+        if (chunk := plan.find_chunk(request.chunk_index)) is None:
             raise InvalidRequestError(f"query {query.id} has no chunk with index {request.chunk_index}")
-        (chunk,) = plan.build_chunks(BitMap([request.chunk_index]))
         return await (
             self._describe_chunk(query, chunk) if isinstance(request, GetChunkSpec) else self._read_file(chunk, request)
         )

@@ -10,6 +10,7 @@ from livehist.master.job_times import JobTimes
 from livehist.master.startup_errors import StartupErrors
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
+from livehist.model.subchunks import Division, find_division, select_subchunks
 from livehist.scheduling.deliveries import DeliveryTimes
 from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
@@ -25,7 +26,9 @@ class ClusterJob(PlannedJob):
         self.query_name = query_name
         self.plan = _EMPTY_PLAN
         self.usage = usage
-        self.ledger.add_chunks(BitMap(range(MAX_CHUNK_COUNT)) - saved)
+        chunks, self._saved_subchunks = BitMap(range(MAX_CHUNK_COUNT)), select_subchunks(saved)
+        find_division(chunks, self._saved_subchunks).replace_chunks(chunks)
+        self.ledger.add_chunks(chunks - saved)
         self.availability = Availability(self.plan)
         self.costs = AnalysisCosts()
         self.deliveries = DeliveryTimes()
@@ -44,7 +47,7 @@ class ClusterJob(PlannedJob):
     @property
     def input_key(self) -> Hashable:
         """Equal for jobs that read the same chunks."""
-        return *self.spec.metadata_by_dataset, len(self.plan.all_chunks), self.plan.total_event_count
+        return *self.spec.metadata_by_dataset, self.plan.undivided_count, self.plan.total_event_count
 
     @property
     def has_succeeded(self) -> bool:
@@ -69,6 +72,14 @@ class ClusterJob(PlannedJob):
         return self.availability.explain_missing(unfinished & self.availability.blocked)
 
     def set_plan(self, plan: ChunkPlan) -> None:
-        self.plan, self.availability = plan, Availability(plan)
-        self.ledger.remove_chunks(BitMap(range(len(plan.all_chunks), MAX_CHUNK_COUNT)))
+        """The job's own `plan` then has every subchunk that is saved or that a site has reported."""
+        self.plan = plan.divide_chunks(find_division(plan.all_chunks, self._saved_subchunks | self.ledger.owned))
+        self.availability = Availability(self.plan)
+        self.ledger.remove_chunks(self.ledger.owned - self.plan.all_chunks)
         self.table.set_event_counts(plan.compute_event_counts())
+
+    def _apply_division(self, division: Division) -> None:
+        super()._apply_division(division)
+        if self.has_plan:
+            self.plan = self.plan.divide_chunks(division)
+            self.availability.set_divided_plan(self.plan, division)

@@ -1,11 +1,13 @@
 """The division of a query's files into chunks. It depends only on the files and the query's options."""
 
 import bisect
+import contextlib
+import copy
 import hashlib
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from operator import attrgetter
 from typing import Self
@@ -29,13 +31,30 @@ from livehist.model.entries import (
 from livehist.model.files import FileRecord
 from livehist.model.partitions import PartitionTypes, infer_partition_types
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks, sample_events
+from livehist.model.subchunks import (
+    MAX_DEPTH,
+    NODE_SHIFT,
+    PLAN_INDEX_MASK,
+    RANKS_PER_CHUNK,
+    Division,
+    get_depth,
+    get_parent,
+    list_halves,
+    select_subchunks,
+    to_array,
+)
 
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
 # Version 1 shuffles whole files, without regard to their data sets. Up to 2, a sample is spread by chunks, not events.
-PLAN_VERSION = 4
+# Up to 4, ranks are consecutive, so chunks cannot be divided.
+PLAN_VERSION = 5
+FIRST_DIVISIBLE_PLAN_VERSION = 5
 FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 4, but the submitter has chosen each file's boundaries as its chunks.
-SPLIT_VERSION = 1  # The rule of `livehist.executor.splitting`. Version 0 splits a chunk only to fit in memory.
+# The rule of `livehist.executor.splitting`, which also limits a call's bytes in a divisible plan. Version 0 splits a
+# chunk only to fit in memory or in `chunk_timeout`.
+SPLIT_VERSION = 1
+MAX_CALL_BYTES = 256 << 20  # Compressed, of the columns that the analysis reads.
 MOMENT_CHUNKS_PER_DATASET = 64
 
 
@@ -43,9 +62,10 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     """The entry range of one call of the user's function.
 
     `index` is the chunk's bit in a coverage bitmap; ascending indexes visit the files in shuffled order.
-    `rank` is its position in the sequential order (data set, logical name, entry). A chunk that `has_moments`
+    `rank` ascends in the sequential order (data set, logical name, entry). A chunk that `has_moments`
     also contributes to the errors of scaled views. With `omits_empty_files`, its data set has files without entries,
     and the query lacks the option `empty_files`. The chunk of such a file stands for `empty_file_share` of it.
+    A chunk that may exceed `MAX_CALL_BYTES` has the `cluster_boundaries` inside it, at which it is preferably halved.
     """
 
     index: int
@@ -59,6 +79,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     partition_types: PartitionTypes = PartitionTypes()
     empty_file_share: float = 1.0
     has_failed_slowly: bool = False  # An earlier attempt has waited long for its storage.
+    cluster_boundaries: tuple[int, ...] = ()
 
     def list_entries(self) -> range | BitMap:
         """Return the entries of the chunk's events."""
@@ -67,6 +88,65 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
 
     def restrict_replicas(self, replicas: tuple[str, ...]) -> Self:
         return replace(self, file=replace(self.file, replicas=replicas))
+
+    def estimate_stored_bytes(self) -> float:
+        """Return the size of all columns of the chunk's range, with those of friends."""
+        return self.file.size * (self.stop - self.start) / max(1, self.file.entry_count) + sum(
+            part.file.size * max(0, min(self.stop, part.stop) - max(self.start, part.start)) / part.file.entry_count
+            for part in self.file.friends
+            if part.file.entry_count
+        )
+
+    def count_possible_halvings(self) -> int:
+        """Return the greatest depth for `list_subchunks`."""
+        return max(0, min(MAX_DEPTH - get_depth(self.index), len(self.list_entries()).bit_length() - 1))
+
+    def list_subchunks(self, depth: int) -> list[Self]:
+        """Return the subchunks of `depth` halvings, in sequential order. A single event is not halved."""
+        if not (depth and self.count_possible_halvings()):
+            return [self]
+        return [item for half in self._halve_range() for item in half.list_subchunks(depth - 1)]
+
+    def _halve_range(self) -> tuple[Self, Self]:
+        """Stored coverage depends on this boundary: the middle event, or a cluster boundary within an eighth of it."""
+        entries, boundaries = self.list_entries(), self.cluster_boundaries
+        middle = entries[len(entries) // 2]
+        position = bisect.bisect(boundaries, middle)
+        nearest = min(boundaries[max(0, position - 1) : position + 1], key=lambda x: abs(x - middle), default=middle)
+        entry = nearest if 8 * abs(nearest - middle) <= len(entries) else middle
+        first_index, second_index = list_halves(self.index)
+        second_rank = self.rank + (RANKS_PER_CHUNK >> get_depth(second_index))
+        return (
+            self._narrow_range(first_index, self.rank, self.start, entry),
+            self._narrow_range(second_index, second_rank, entry, self.stop),
+        )
+
+    def _narrow_range(self, index: int, rank: int, start: int, stop: int) -> Self:
+        file = _narrow_file(self.file, start, stop) if self.file.friends or self.file.entries else self.file
+        boundaries = _slice_boundaries(self.cluster_boundaries, start, stop)
+        return replace(self, index=index, rank=rank, file=file, start=start, stop=stop, cluster_boundaries=boundaries)
+
+
+def build_subchunks(indexes: Iterable[int], ancestors: Iterable[Chunk]) -> list[Chunk]:
+    """Return the chunks `indexes`, each of which is one of `ancestors` or a subchunk of one."""
+    chunk_by_index = {chunk.index: chunk for chunk in ancestors}
+
+    def build_chunk(index: int) -> Chunk:
+        if index not in chunk_by_index:
+            chunk_by_index.update((half.index, half) for half in build_chunk(get_parent(index)).list_subchunks(1))
+        return chunk_by_index[index]
+
+    return list(map(build_chunk, indexes))
+
+
+def _slice_boundaries(boundaries: tuple[int, ...], start: int, stop: int) -> tuple[int, ...]:
+    return boundaries[bisect.bisect_right(boundaries, start) : bisect.bisect_left(boundaries, stop)]
+
+
+def _add_cluster_boundaries(chunk: Chunk) -> Chunk:
+    if chunk.file.entries or chunk.estimate_stored_bytes() <= MAX_CALL_BYTES:
+        return chunk
+    return replace(chunk, cluster_boundaries=_slice_boundaries(chunk.file.cluster_boundaries, chunk.start, chunk.stop))
 
 
 def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:
@@ -169,12 +249,33 @@ def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
     return np.frombuffer(digests, ">u8").astype(np.uint64)
 
 
+class _SubchunkRows:
+    """A cache of (start, stop, event count), which views need for every subchunk that they cover."""
+
+    def __init__(self) -> None:
+        self.indexes = BitMap()
+        self._rows_by_node: dict[int, Integers] = {}
+
+    def add_chunks(self, subchunks: list[Chunk], plan_length: int) -> None:
+        for chunk in subchunks:
+            if (rows := self._rows_by_node.get(node := chunk.index >> NODE_SHIFT)) is None:
+                rows = self._rows_by_node.setdefault(node, np.zeros((plan_length, 3), np.int64))
+            rows[chunk.index & PLAN_INDEX_MASK] = chunk.start, chunk.stop, len(chunk.list_entries())
+        self.indexes = self.indexes | BitMap(chunk.index for chunk in subchunks)  # Other threads read the old one.
+
+    def select_rows(self, subchunks: BitMap) -> Integers:
+        indexes = to_array(subchunks)
+        groups = np.split(indexes, np.flatnonzero(np.diff(indexes >> NODE_SHIFT)) + 1)
+        return np.concatenate([self._rows_by_node[item[0] >> NODE_SHIFT][item & PLAN_INDEX_MASK] for item in groups])
+
+
 class ChunkPlan:
     """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set,
     and `sample` a fraction of those that is spread over all of them. With `empty_files`, a data set ends with an empty
     chunk for each file without entries; with a limit, for the same fraction of those files as of its events.
 
-    A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand.
+    A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand. Its methods
+    also accept the indexes of subchunks.
     """
 
     def __init__(
@@ -219,9 +320,12 @@ class ChunkPlan:
             self._ranks = np.argsort(np.concatenate(positions), kind="stable")
             has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
         self._rows, self._has_moments = rows[self._ranks], (has_moments & (rows[:, 3] > 0))[self._ranks]
+        self._ranks *= RANKS_PER_CHUNK if version >= FIRST_DIVISIBLE_PLAN_VERSION else 1
+        self._subchunk_rows = _SubchunkRows()
         self._needs_narrowing = any(file.friends or file.entries for file in self._files)
+        self._has_large_files = any(file.size > MAX_CALL_BYTES or file.friends for file in self._files)
         self.all_chunks = BitMap(range(len(rows)))
-        self.chunks_by_replica = self._group_chunks([file.replicas for file in self._files])
+        self.chunks_by_replica = self._group_chunks(self.all_chunks, self._get_replicas)
         self.total_event_count = self.count_events(self.all_chunks)
 
     @cached_property
@@ -230,7 +334,34 @@ class ChunkPlan:
 
     @cached_property
     def chunks_by_dataset(self) -> dict[str, BitMap]:
-        return {name: BitMap() for name in self._dataset_names} | self._group_chunks(list(zip(self._datasets)))
+        return self.group_by_dataset(self.all_chunks)
+
+    @property
+    def next_rank(self) -> int:
+        """A rank above those of all chunks and subchunks."""
+        return len(self._rows) * RANKS_PER_CHUNK
+
+    @property
+    def undivided_count(self) -> int:
+        return len(self._rows)
+
+    def group_by_dataset(self, chunks: BitMap) -> dict[str, BitMap]:
+        groups = self._group_chunks(chunks, lambda file_index: (self._datasets[file_index],))
+        return {name: BitMap() for name in self._dataset_names} | groups
+
+    def divide_chunks(self, division: Division) -> Self:
+        """Return a plan that has the subchunks of `division` instead of its divided chunks."""
+        if not division.divided:
+            return self
+        plan = copy.copy(self)
+        for name in ("chunks", "chunks_by_dataset"):
+            vars(plan).pop(name, None)
+        plan.all_chunks = (self.all_chunks - division.divided) | division.subchunks
+        plan.chunks_by_replica = self.chunks_by_replica | {
+            replica: (self.chunks_by_replica[replica] - division.divided) | subchunks
+            for replica, subchunks in self._group_chunks(division.subchunks, self._get_replicas).items()
+        }
+        return plan
 
     def count_items(self) -> int:
         """Return the plan's size for a cache."""
@@ -239,11 +370,13 @@ class ChunkPlan:
     def __setstate__(self, state: dict[str, object]) -> None:
         """The plan in a view that an earlier release has pickled lacks some attributes."""
         self.shared_files, self._empty_file_shares = frozenset(), {}
-        self._partition_types = defaultdict(PartitionTypes)
+        self._partition_types, self._has_large_files = defaultdict(PartitionTypes), False
         vars(self).update(state)
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
-        selection = np.asarray(indexes.to_array())
+        selection = to_array(indexes)
+        if select_subchunks(indexes):
+            return build_subchunks(indexes, self.build_chunks(BitMap((selection & PLAN_INDEX_MASK).tolist())))
         file_indexes, starts, stops = self._rows[selection, :3].T.tolist()
         datasets = list(map(self._datasets.__getitem__, file_indexes))
         files = map(self._files.__getitem__, file_indexes)
@@ -253,33 +386,49 @@ class ChunkPlan:
         omissions = map(self._datasets_with_omissions.__contains__, datasets)
         types = map(self._partition_types.__getitem__, datasets)
         shares = map(self._empty_file_shares.get, datasets, itertools.repeat(1.0))
-        return list(map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares))
+        chunks = map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares)
+        return list(map(_add_cluster_boundaries, chunks) if self._has_large_files else chunks)
+
+    def find_chunk(self, index: int) -> Chunk | None:
+        """`index` may come from a client."""
+        with contextlib.suppress(LookupError, OverflowError):
+            return self.build_chunks(BitMap([index]))[0]
+        return None
 
     def list_event_counts(self, coverage: BitMap) -> tuple[Integers, Integers]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
-        selection = np.asarray(coverage.to_array())
-        event_counts = self._rows[selection, 3]
-        return event_counts, event_counts[self._has_moments[selection]]
+        event_counts = self._select_rows(coverage)[:, 3]
+        return event_counts, event_counts[self._has_moments[to_array(coverage) & PLAN_INDEX_MASK]]
 
     def compute_event_counts(self) -> Integers:
-        """Return the event count of each chunk, by index."""
+        """Return the event count of each undivided chunk, by index."""
         return self._rows[:, 3].copy()
 
     def count_events(self, coverage: BitMap) -> int:
-        selection = np.asarray(coverage.to_array())
-        return int(self._rows[selection, 3].sum())
+        return int(self._select_rows(coverage)[:, 3].sum())
 
     def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
-        selection = np.asarray(coverage.to_array())
-        rows = self._rows[selection[np.argsort(self._ranks[selection])], :3]
+        rows = self._select_rows(coverage)
+        rows = rows[np.lexsort((rows[:, 1], self._ranks[to_array(coverage) & PLAN_INDEX_MASK])), :3]
         for file_index, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
             dataset, file = self._datasets[file_index], self._files[file_index]
             for start, stop in list_ranges(file.entries, chunk_start, chunk_stop):
                 is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, file.name)
                 ranges.append((dataset, file.name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges
+
+    def _select_rows(self, chunks: BitMap) -> Integers:
+        """Return (file index, start, stop, event count) of each of `chunks`."""
+        rows = self._rows.take(to_array(chunks) & PLAN_INDEX_MASK, axis=0)
+        if subchunks := select_subchunks(chunks):
+            self._subchunk_rows.add_chunks(self.build_chunks(subchunks - self._subchunk_rows.indexes), len(self._rows))
+            rows[-len(subchunks) :, 1:] = self._subchunk_rows.select_rows(subchunks)
+        return rows
+
+    def _get_replicas(self, file_index: int) -> tuple[str, ...]:
+        return self._files[file_index].replicas
 
     def _add_dataset(
         self, name: str, all_files: Sequence[FileRecord], files: list[FileRecord], rows: Integers, empty_files: bool
@@ -303,9 +452,9 @@ class ChunkPlan:
         self._datasets += [name] * len(files)
         return rows
 
-    def _group_chunks(self, keys_of_files: Sequence[tuple[str, ...]]) -> dict[str, BitMap]:
+    def _group_chunks(self, chunks: BitMap, get_file_keys: Callable[[int], tuple[str, ...]]) -> dict[str, BitMap]:
         indexes_by_key = defaultdict(list)
-        for index, file_index in enumerate(self._rows[:, 0].tolist()):
-            for key in keys_of_files[file_index]:
+        for index, file_index in zip(chunks, self._rows[to_array(chunks) & PLAN_INDEX_MASK, 0].tolist(), strict=True):
+            for key in get_file_keys(file_index):
                 indexes_by_key[key].append(index)
         return {key: BitMap(indexes) for key, indexes in indexes_by_key.items()}

@@ -1,6 +1,7 @@
 """The snapshot of a query that users see."""
 
 import copy
+import itertools
 import operator
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -13,6 +14,7 @@ from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.entries import SharedFiles
 from livehist.model.html import format_table
 from livehist.model.queries import QueryInfo
+from livehist.model.subchunks import list_second_halves, select_subchunks
 
 # The items of a partial's moments; see `outputs.chunk_moments`.
 MOMENT_SUMS_KEY = "sums"
@@ -57,7 +59,7 @@ class MissingRange(NamedTuple):
 
 
 class Split(NamedTuple):
-    """A chunk of `file` did not fit in memory, so a new call of the analysis began at `entry`."""
+    """A chunk of `file` was too large or too slow for one call of the analysis, so a new call began at `entry`."""
 
     dataset: str
     file: str
@@ -148,10 +150,8 @@ class View:
             return self._select_estimates()
         split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
         samples = {
-            name: DatasetSample.from_counts(
-                sizes[name], *self._plan.list_event_counts(chunks & self._covered_chunks), split_counts[name]
-            )
-            for name, chunks in self._plan.chunks_by_dataset.items()
+            name: DatasetSample.from_counts(sizes[name], *self._plan.list_event_counts(chunks), split_counts[name])
+            for name, chunks in self._covered_chunks_by_dataset.items()
         }
         moments = self._build_moments()
         scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()), moments.get(UNMEASURED_PATHS_KEY, ()))
@@ -168,10 +168,19 @@ class View:
     @cached_property
     def splits(self) -> list[Split]:
         """`run_local(splits=view.splits)` repeats these, and then gives the same bits."""
+        starts = ((chunk, chunk.start) for chunk in self._plan.build_chunks(list_second_halves(self._covered_chunks)))
         return sorted(
             Split(chunk.dataset, chunk.file.name, entry, chunk.file.fingerprint.hex())
-            for chunk, entry in self._iter_splits()
+            for chunk, entry in itertools.chain(starts, self._iter_splits())
         )
+
+    @cached_property
+    def _covered_chunks_by_dataset(self) -> dict[str, BitMap]:
+        subchunks_by_dataset = self._plan.group_by_dataset(select_subchunks(self._covered_chunks))
+        return {
+            name: (chunks & self._covered_chunks) | subchunks_by_dataset[name]
+            for name, chunks in self._plan.chunks_by_dataset.items()
+        }
 
     def _iter_splits(self) -> Iterator[tuple[Chunk, int]]:
         for chunk in self._plan.build_chunks(BitMap(self._splits_by_chunk)):
@@ -182,7 +191,10 @@ class View:
     def event_counts_by_dataset(self) -> dict[str, tuple[int, int]]:
         """(covered events, total events) of each data set."""
         return {
-            dataset: (self._plan.count_events(chunks & self._covered_chunks), self._plan.count_events(chunks))
+            dataset: (
+                self._plan.count_events(self._covered_chunks_by_dataset[dataset]),
+                self._plan.count_events(chunks),
+            )
             for dataset, chunks in self._plan.chunks_by_dataset.items()
         }
 

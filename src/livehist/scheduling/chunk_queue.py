@@ -1,9 +1,10 @@
 """A worker's unstarted chunks, which its slots share, and the runs that are cut from them."""
 
+import functools
 import itertools
+import math
 from collections import deque
 from dataclasses import dataclass
-from operator import itemgetter
 
 from pyroaring import BitMap
 
@@ -13,6 +14,7 @@ from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
+from livehist.model.subchunks import get_depth
 from livehist.outputs.partial import Partial
 from livehist.scheduling import constants
 from livehist.scheduling.estimator import Estimator, compute_urgent_weight, compute_weight, is_slow
@@ -156,6 +158,14 @@ class ChunkQueue:
         self._prepend_chunks(run.packet, [chunk for chunk in run.chunks if chunk.index in indexes])
         run.chunks = [chunk for chunk in run.chunks if chunk.index not in indexes]
 
+    def divide_chunk(self, run: Run, index: int, depth: int, unstarted: BitMap) -> None:
+        """Move the subchunks of the chunk `index` from `run` to the head of the queue, followed by `unstarted`."""
+        self.return_chunks(run, unstarted)
+        subchunks = next(chunk for chunk in run.chunks if chunk.index == index).list_subchunks(depth)
+        working = self.compute_working_chunks()
+        run.chunks = [chunk for chunk in run.chunks if chunk.index != index] + subchunks
+        self.return_chunks(run, BitMap(chunk.index for chunk in subchunks) - working)
+
     def record_result(self, run: Run, partial: Partial, events: JobEvents) -> None:
         """Learn from the result of `run`, and add to `events` what the parents should learn."""
         chunks, usage = [chunk for chunk in run.chunks if chunk.index in partial.coverage], events.usage
@@ -195,21 +205,20 @@ class ChunkQueue:
         )
 
     def _select_packet(self, slot_count: int) -> Packet:
-        """Chunks that could prolong the job go first. Non-local ones follow, which spreads their transfers."""
+        """Subchunks go first, then chunks that could prolong the job, then non-local ones, to spread transfers."""
         rate = self.estimator.estimate.seconds_per_weight
         min_cost = compute_urgent_weight(self._queued_cost / slot_count, rate)
+
+        def rank_chunk(packet: Packet, chunk: Chunk) -> float:
+            return math.inf if get_depth(chunk.index) else max(min_cost, packet.compute_cost(chunk))
+
         for packet in self.packets:
             if rate > 2 * packet.sorted_rate:
-                costs = [max(min_cost, packet.compute_cost(chunk)) for chunk in packet.chunks]
-                pairs = sorted(zip(costs, packet.chunks, strict=True), key=itemgetter(0), reverse=True)
-                packet.chunks, packet.sorted_rate = deque(chunk for _, chunk in pairs), rate
+                chunks = sorted(packet.chunks, key=functools.partial(rank_chunk, packet), reverse=True)
+                packet.chunks, packet.sorted_rate = deque(chunks), rate
         return max(
             self.packets,
-            key=lambda item: (
-                item.is_ready,
-                max(min_cost, item.compute_cost(item.chunks[0])),
-                bool(item.assignment.servers),
-            ),
+            key=lambda item: (item.is_ready, rank_chunk(item, item.chunks[0]), bool(item.assignment.servers)),
         )
 
     def _prepend_chunks(self, packet: Packet, chunks: list[Chunk]) -> None:

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
+from livehist.model.subchunks import PLAN_INDEX_MASK, get_depth, get_shares
 from livehist.scheduling import constants
 
 MAX_EXAMINED_CHUNKS = 4096  # Chunk indexes are in shuffled order, so this many represent any larger set.
@@ -17,10 +18,13 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 
 
 class ChunkTable:
-    """Arrays by chunk index. `weights` include the cost factors that earlier queries measured for the files."""
+    """Arrays by the index of a plan's chunk, whose weight its subchunks share.
+
+    Weights include the cost factors that earlier queries measured for the files.
+    """
 
     def __init__(self) -> None:
-        self.weights = np.zeros(0, np.float32)
+        self._weights = np.zeros(0, np.float32)
         self.mean_weight = 0.0  # Known only to the leader.
         self._affinity_keys = np.zeros(0, np.uint32)
 
@@ -28,38 +32,43 @@ class ChunkTable:
         """Describe all chunks of a plan."""
         indexes = np.arange(len(event_counts))
         self._set_rows(indexes, event_counts, 1.0, event_counts)  # Unlike an index, that key is equal in all plans.
-        self.mean_weight = float(self.weights.sum()) / max(1, len(indexes))
+        self.mean_weight = float(self._weights.sum()) / max(1, len(indexes))
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
         self._set_rows(
-            np.array([chunk.index for chunk in chunks], np.int64),
-            [chunk.stop - chunk.start for chunk in chunks],
+            np.array([chunk.index & PLAN_INDEX_MASK for chunk in chunks], np.int64),
+            [(chunk.stop - chunk.start) << get_depth(chunk.index) for chunk in chunks],
             [cost_factors.get(chunk.file.name, 1.0) for chunk in chunks] if cost_factors else 1.0,
             [zlib.crc32(chunk.file.fingerprint) for chunk in chunks],
         )
 
+    def get_weights(self, indexes: NDArray[np.uint32]) -> NDArray[np.float32]:
+        return self._weights.take(indexes & PLAN_INDEX_MASK) * get_shares(indexes)
+
     def sum_weights(self, chunks: BitMap) -> float:
-        if len(chunks) < _MIN_VECTORIZED_CHUNKS:
-            return sum(map(self.weights.item, chunks)) if chunks else 0.0
+        if not chunks:
+            return 0.0
+        if len(chunks) < _MIN_VECTORIZED_CHUNKS and chunks.max() <= PLAN_INDEX_MASK:
+            return sum(map(self._weights.item, chunks))
         sample = _take_sample(chunks)
-        return float(self.weights[sample].sum()) * len(chunks) / len(sample)
+        return float(self.get_weights(sample).sum()) * len(chunks) / len(sample)
 
     def sort_by_weight(self, chunks: BitMap, min_weight: float = 0.0) -> NDArray[np.uint32]:
         """Return the first `chunks` by descending weight. Those below `min_weight` follow in index order."""
         indexes = _take_sample(chunks)
-        return indexes[np.argsort(-np.maximum(self.weights[indexes], min_weight), kind="stable")]
+        return indexes[np.argsort(-np.maximum(self.get_weights(indexes), min_weight), kind="stable")]
 
     def sort_for_move(self, chunks: BitMap, pending: BitMap, target: str) -> NDArray[np.uint32]:
         """Return `chunks` by descending weight times affinity. Those in `pending` need no recall, and count double."""
         samples = _take_sample(chunks & pending), _take_sample(chunks - pending)
         indexes = np.concatenate(samples)
-        scores = self.weights[indexes] * (2 - self._hash_chunks(indexes, target) / 2**32)
+        scores = self.get_weights(indexes) * (2 - self._hash_chunks(indexes, target) / 2**32)
         scores[: len(samples[0])] *= 2
         return indexes[np.argsort(-scores, kind="stable")]
 
     def take_prefix(self, indexes: NDArray[np.uint32], weight: float, min_count: int = 0) -> list[int]:
         """Return the shortest prefix of `indexes` that reaches `weight` and `min_count`."""
-        count = int(np.searchsorted(self.weights[indexes].cumsum(dtype=np.float64), weight)) + (weight > 0)
+        count = int(np.searchsorted(self.get_weights(indexes).cumsum(dtype=np.float64), weight)) + (weight > 0)
         return list(indexes[: max(count, min_count)].tolist())
 
     def select_affine(self, chunks: BitMap, child: str, weight: float) -> BitMap:
@@ -68,13 +77,13 @@ class ChunkTable:
         return BitMap(self.take_prefix(indexes[np.argsort(self._hash_chunks(indexes, child), kind="stable")], weight))
 
     def _hash_chunks(self, indexes: NDArray[np.uint32], child: str) -> NDArray[np.uint32]:
-        return hash_pairs(self._affinity_keys[indexes], child)
+        return hash_pairs(self._affinity_keys[indexes & PLAN_INDEX_MASK], child)
 
     def _set_rows(self, indexes: NDArray[Any], event_counts: ArrayLike, factors: ArrayLike, keys: ArrayLike) -> None:
-        if (missing_count := int(indexes.max(initial=0)) + 1 - len(self.weights)) > 0:
-            padding = (0, max(missing_count, len(self.weights) // 2))
-            self.weights, self._affinity_keys = np.pad(self.weights, padding), np.pad(self._affinity_keys, padding)
-        self.weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
+        if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._weights)) > 0:
+            padding = (0, max(missing_count, len(self._weights) // 2))
+            self._weights, self._affinity_keys = np.pad(self._weights, padding), np.pad(self._affinity_keys, padding)
+        self._weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
         self._affinity_keys[indexes] = keys
 
 

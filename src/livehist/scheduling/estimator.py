@@ -8,13 +8,14 @@ from collections.abc import Iterable
 from livehist.model.chunks import Chunk
 from livehist.model.job_directives import Estimate
 from livehist.model.job_events import JobEvents, WaitReason
+from livehist.model.subchunks import get_depth
 from livehist.scheduling import constants
 
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
 
 
 def compute_weight(chunks: Iterable[Chunk]) -> int:
-    return sum(chunk.stop - chunk.start + constants.CHUNK_OVERHEAD_EVENTS for chunk in chunks)
+    return sum(item.stop - item.start + (constants.CHUNK_OVERHEAD_EVENTS >> get_depth(item.index)) for item in chunks)
 
 
 def compute_urgent_weight(weight_per_slot: float, seconds_per_weight: float) -> float:

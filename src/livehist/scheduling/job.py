@@ -9,6 +9,7 @@ from livehist.control.ledger import Ledger
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
+from livehist.model.subchunks import Division, get_shares, select_subchunks, to_array
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import ChunkTable
 from livehist.scheduling.estimator import Estimator
@@ -26,7 +27,7 @@ class PlannedJob:
 
     def __init__(self, spec: Job) -> None:
         self.spec = spec
-        self.ledger = Ledger()
+        self.ledger = Ledger(self._apply_division)
         self.estimator = Estimator()
         self.table = ChunkTable()
         self.priority = 1.0
@@ -51,7 +52,10 @@ class PlannedJob:
 
     def estimate_remaining_seconds(self) -> float:
         """Return the slot time that the job still needs. That of a run grows while it exceeds its estimate."""
-        seconds = self.unfinished_count * self.table.mean_weight * self.estimator.mean_seconds_per_weight
+        chunk_count = float(self.unfinished_count)
+        if subchunks := select_subchunks(self.ledger.owned) - self.ledger.claimed - self.ledger.received:
+            chunk_count += float(get_shares(to_array(subchunks)).sum()) - len(subchunks)
+        seconds = chunk_count * self.table.mean_weight * self.estimator.mean_seconds_per_weight
         return max(seconds, sum(self.get_backlog(name).started_seconds for name in self.ledger.holders))
 
     def is_working(self, child: str) -> bool:
@@ -80,3 +84,8 @@ class PlannedJob:
             job_directive.estimate, job_directive.fits_column_cache = self.estimator.reference, self.fits_column_cache
             if child in self.recalled:
                 job_directive.recalled = self.recalled[child] & self.compute_queued(child) or None
+
+    def _apply_division(self, division: Division) -> None:
+        """Subchunks inherit the placement of their chunk."""
+        for chunks in (*self.planned.values(), self.non_local):
+            division.replace_chunks(chunks)

@@ -236,7 +236,7 @@ class Placement:
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
         link_weight = job.table.sum_weights(target.planned - target.local)  # All slots of `target` share one link.
         indexes = job.table.sort_for_move(chunks, job.ledger.pending, target.name)
-        weights = job.table.weights[indexes].astype(np.float64)
+        weights = job.table.get_weights(indexes).astype(np.float64)
 
         def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:
             """A chunk finishes when the rest of the queue has drained and it has then run on one slot."""

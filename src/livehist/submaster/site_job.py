@@ -5,11 +5,12 @@ from collections.abc import Sequence
 
 from pyroaring import BitMap
 
-from livehist.model.chunks import Chunk
+from livehist.model.chunks import Chunk, build_subchunks
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
+from livehist.model.subchunks import Division
 from livehist.scheduling.job import PlannedJob
 from livehist.submaster.chunk_failures import ChunkFailures
 from livehist.submaster.startup_failures import StartupFailures
@@ -103,3 +104,14 @@ class SiteJob(PlannedJob):
             for replica in self.chunks.pop(index).file.replicas:
                 if replica in self.chunks_by_root:
                     self.chunks_by_root[replica].discard(index)
+
+    def _apply_division(self, division: Division) -> None:
+        super()._apply_division(division)
+        divided = list(map(self.chunks.pop, division.divided))
+        self.chunks |= {chunk.index: chunk for chunk in build_subchunks(division.subchunks, divided)}
+        roots = {replica for chunk in divided for replica in chunk.file.replicas}
+        for chunks_by_root in (self.chunks_by_root, self.remote_chunks_by_root):
+            for root in roots & chunks_by_root.keys():
+                division.replace_chunks(chunks_by_root[root])
+        for chunks in (self.unplaced, self.cross_site, self.contested, self.returning):
+            division.replace_chunks(chunks)

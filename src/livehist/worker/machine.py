@@ -129,6 +129,12 @@ class WorkerMachine:
         is_large = queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
         self._is_report_due |= is_large or not (is_complete and queue.has_chunks)
 
+    def divide_chunk(self, run: Run, index: int, depth: int, unstarted: BitMap) -> None:
+        """Call this before `finish_run` for a run that has ended at a chunk that is too large for one call."""
+        if run in run.queue.runs and index in run.indexes:  # A truncation may have released it.
+            run.queue.divide_chunk(run, index, depth, unstarted)
+            self._is_report_due = True
+
     def finish_truncation(self, run: Run, unstarted: BitMap) -> None:
         if unstarted and run in run.queue.runs:
             run.queue.return_chunks(run, unstarted)

@@ -223,6 +223,9 @@ class WorkerServer:
         self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None)
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
         with isolate_job_errors(events.job_id, self._machine.fail_job):
+            if result.division is not None:
+                unstarted = run.indexes - result.list_attempted_chunks()
+                self._machine.divide_chunk(run, result.division.index, result.division.depth, unstarted)
             self._machine.finish_run(run, result.partial, events, get_time())
         self._execute_commands()
 
@@ -257,7 +260,7 @@ class WorkerServer:
         texts = [result.printed_text, *(failure.message for failure in result.failures)]
         logs = [LogRecord(time.time(), self._name, text) for text in texts if text]
         # A packet that has text but no attempted chunk failed to get its code or an executor.
-        startup_error = None if usage.chunk_count or result.failures else result.printed_text.strip()
+        startup_error = None if usage.chunk_count or result.failures or result.division else result.printed_text.strip()
         return JobEvents(
             job_id,
             usage=usage,

@@ -9,6 +9,7 @@ from pyroaring import BitMap
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan, split_file
 from livehist.model.files import FileRecord
+from livehist.model.subchunks import RANKS_PER_CHUNK
 
 
 def build_file(name, cluster_sizes, replicas=("root",)):
@@ -51,7 +52,7 @@ def test_chunk_order_is_that_of_stored_coverage():
 
 def test_order_and_sample_of_version_2_are_stable():
     files = [build_file(f"{index}.root", [100] * (1 + index % 3)) for index in range(5)]
-    chunks = ChunkPlan({"a": files, "b": files[:2]}, chunk_size=100).chunks
+    chunks = ChunkPlan({"a": files, "b": files[:2]}, chunk_size=100, version=2).chunks
     assert [chunk.rank for chunk in chunks] == [0, 9, 3, 2, 7, 11, 6, 5, 1, 10, 4, 8]
     plan = ChunkPlan({"a": files}, sample=0.1, version=2)
     assert plan.list_ranges(plan.all_chunks)[:3] == [
@@ -93,7 +94,7 @@ def test_plan_is_independent_of_input_order_and_replicas():
     plan = ChunkPlan({"a": files[:4], "b": files[4:]}, chunk_size=10)
     assert list_chunks(plan) == list_chunks(ChunkPlan({"b": moved_files[:4], "a": moved_files[4:]}, chunk_size=10))
     sequential_chunks = sorted(list_chunks(plan), key=lambda chunk: chunk[2:])
-    assert [chunk[1] for chunk in sequential_chunks] == list(range(16))
+    assert [chunk[1] for chunk in sequential_chunks] == list(range(0, plan.next_rank, RANKS_PER_CHUNK))
     assert sequential_chunks != list_chunks(plan)
 
 
@@ -107,7 +108,7 @@ def test_limits_keep_the_first_events_of_each_dataset(limits):
 
 def test_coverage_is_listed_with_adjacent_chunks_joined():
     plan = ChunkPlan({"a": [build_file("1.root", [10, 10, 10, 5], ("x", "y"))]}, chunk_size=10)
-    coverage = BitMap(chunk.index for chunk in plan.chunks if chunk.rank != 2)
+    coverage = BitMap(chunk.index for chunk in plan.chunks if chunk.rank != 2 * RANKS_PER_CHUNK)
     assert plan.list_ranges(coverage) == [("a", "1.root", 0, 20), ("a", "1.root", 30, 35)]
     assert (plan.count_events(coverage), plan.count_events(BitMap())) == (25, 0)
     assert plan.chunks_by_replica == {"x": plan.all_chunks, "y": plan.all_chunks}

@@ -108,6 +108,13 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
         return np.frombuffer(self.block_table, _INTEGER)[2::3][first_row:stop_row]
 
+    def estimate_entry_bytes(self, branch: Branch) -> float:
+        """Return the mean compressed size of an entry's values. The boundaries of calls depend on it."""
+        sizes, first_rows = np.frombuffer(self.block_table, _INTEGER)[1::3], self.first_rows.cast("q")
+        streams = branch.library_streams or filter(None, [branch.values or branch.offsets])
+        byte_count = sum(int(sizes[first_rows[item.id] : first_rows[item.id + 1]].sum()) for item in streams)
+        return byte_count / max(1, self.cluster_boundaries[-1])
+
     def find_metadata_ranges(self) -> list[BlockRange]:
         if (stream := self.metadata_stream) is None:
             return []

@@ -21,6 +21,7 @@ from livehist.merging.interface import PartialLostError
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import count_bytes
 from livehist.model.queries import Status
+from livehist.model.subchunks import select_descendants
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import TaskSet, get_time
@@ -306,8 +307,9 @@ class Committer:
             await asyncio.sleep(LOAD_RETRY_SECONDS)
 
     async def _commit_end(self, command: EndQuery) -> None:
-        # A late batch may have saved some of the missing chunks since the decision.
+        # A late batch may have saved some of the missing chunks, or subchunks of them, since the decision.
         coverage = self.query.state.coverage
-        missing = {reason: chunks - coverage for reason, chunks in command.missing_chunks_by_reason.items()}
+        unsaved = self.job.plan.all_chunks - coverage
+        missing = {key: select_descendants(unsaved, item) for key, item in command.missing_chunks_by_reason.items()}
         missing = {reason: chunks for reason, chunks in missing.items() if chunks}
         await self.query.commit_status(command.status, command.error, missing, self._end_commit)

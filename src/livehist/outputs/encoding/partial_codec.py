@@ -15,9 +15,9 @@ from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
 from livehist.migrations.outputs import mark_unmeasured_histograms, migrate_moments, migrate_version_1
-from livehist.model.chunks import MAX_CHUNK_COUNT
 from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
+from livehist.model.subchunks import INDEX_LIMIT
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
 from livehist.outputs.arrays.segment import SEGMENT_LENGTH, SEGMENT_TILE_COUNT, ArraySegment, count_tiles
 from livehist.outputs.arrays.segmented import (
@@ -266,8 +266,8 @@ def _decode_partial(data: memoryview) -> PartialFields:
     reader.read_body(SectionReader(body))
     reader.read_segments(parts)
     coverage = BitMap.deserialize(header.coverage)
-    check_format(not coverage or coverage.max() < MAX_CHUNK_COUNT, "chunk index")
-    check_format(all(0 <= index < MAX_CHUNK_COUNT and index in coverage for index in header.splits), "split chunk")
+    check_format(not coverage or coverage.max() < INDEX_LIMIT, "chunk index")
+    check_format(all(0 <= index < INDEX_LIMIT and index in coverage for index in header.splits), "split chunk")
     if header.root is not None:
         header.root.validate(0)
         if version == 1:

@@ -58,7 +58,8 @@ async def _recompute_chunk(
     pool.set_splits(job.id, {chunk.index: request.splits} if request.splits else {})
     for replica in chunk.file.replicas:
         if replica in servers or is_url(replica):
-            result = await pool.execute_run(job, [chunk.restrict_replicas((replica,))], servers, next(_run_ids))
+            chunks = [chunk.restrict_replicas((replica,))]
+            result = await pool.execute_run(job, chunks, servers, next(_run_ids), may_divide=False)
             if result.partial is not None:
                 return result.partial.derived
             if request.may_raise and any(failure.kind is not FailureKind.READ for failure in result.failures):

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Protocol
 
 from pyroaring import BitMap
 
+from livehist.executor.protocol import CallCost, ChunkDivision
 from livehist.model.chunks import Chunk
 from livehist.model.job_events import WaitReason
 from livehist.model.profiles import Profile
@@ -35,6 +36,13 @@ class RunResult:
     column_names: frozenset[str] = frozenset()
     waiting_seconds: dict[WaitReason, float] = field(default_factory=dict)  # Parts of `usage.slot_seconds`.
     profile: Profile | None = None
+    division: ChunkDivision | None = None
+    call_cost: CallCost | None = None  # Of a timing run.
+
+    def list_attempted_chunks(self) -> BitMap:
+        chunks = BitMap(failure.chunk_index for failure in self.failures)
+        chunks.update([self.division.index] if self.division else [], self.partial.coverage if self.partial else [])
+        return chunks
 
 
 class Executors(Protocol):

@@ -20,9 +20,17 @@ from pyroaring import BitMap
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
-from livehist.executor.protocol import FileRequest, ReadConsole, ReadRemote, RunSpec, TemplateSettings
+from livehist.executor.protocol import (
+    CallCost,
+    ChunkDivision,
+    FileRequest,
+    ReadConsole,
+    ReadRemote,
+    RunSpec,
+    TemplateSettings,
+)
 from livehist.model import failures
-from livehist.model.chunks import Chunk
+from livehist.model.chunks import FIRST_DIVISIBLE_PLAN_VERSION, Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
@@ -42,6 +50,7 @@ from livehist.worker.executors.node_memory import WorkerMemory
 from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess, ReadLine
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
+from livehist.worker.executors.slow_chunks import SlowChunks
 from livehist.worker.executors.supervision import RunSupervisor
 from livehist.worker.executors.templates import START_TIMEOUT_SECONDS
 from livehist.worker.executors.transfer_limit import TransferLimit
@@ -57,6 +66,7 @@ MIN_START_TIMEOUT_SECONDS = 20.0  # Otherwise the job's `chunk_timeout`.
 SCAN_INTERVAL_SECONDS = 0.5
 MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
 MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times the limit of one, or once per slot.
+_TIMING_RUN_ID = -1
 
 
 @dataclass
@@ -66,6 +76,7 @@ class _JobHistory:
     expected_bytes: int = 0
     splits: Splits = field(default_factory=dict)
     has_own_timeout: bool = False  # The analysis has raised an exception after a suspension.
+    slow_chunks: SlowChunks | None = None
 
 
 class ExecutorPool:
@@ -73,7 +84,8 @@ class ExecutorPool:
 
     `memory_limit_bytes` bounds what one executor allocates, and `scratch_limit_bytes` its temporary files. An executor
     that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker. Code with
-    `template_hash_secret` runs from the templates that start with the pool.
+    `template_hash_secret` runs from the templates that start with the pool. Without `shortens_calls`, slow chunks are
+    divided only to avoid a timeout.
     """
 
     def __init__(
@@ -101,7 +113,9 @@ class ExecutorPool:
         environment_store: EnvironmentStore | None = None,
         preloads_coffea: bool = False,
         template_hash_secret: bytes = b"",
+        shortens_calls: bool = True,
     ) -> None:
+        self._shortens_calls = shortens_calls
         self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
@@ -173,6 +187,7 @@ class ExecutorPool:
         self._launcher.start_task(self._inspect_executors())
 
     async def close(self) -> None:
+        self._forget_jobs(self._history_by_job_id)
         await self._launcher.close()
         await self._reads.close()
 
@@ -188,8 +203,7 @@ class ExecutorPool:
         self._history_by_job_id[job_id].splits.update(splits)
 
     def end_jobs(self, job_ids: Container[str]) -> None:
-        for job_id in [job_id for job_id in self._history_by_job_id if job_id in job_ids]:
-            del self._history_by_job_id[job_id]
+        self._forget_jobs(job_ids)
         self._idle.discard_executors(lambda _, job_id: job_id in job_ids)
 
     def truncate_run(self, run_id: int) -> BitMap:
@@ -216,9 +230,10 @@ class ExecutorPool:
         await self._reads.prefetch_chunk(job, chunk, servers)
 
     async def execute_run(
-        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
+        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0, may_divide: bool = True
     ) -> RunResult:
-        spec, unreadable = RunSpec(job, [], []), []
+        is_divisible = may_divide and job.options.plan_version >= FIRST_DIVISIBLE_PLAN_VERSION
+        spec, unreadable = RunSpec(job, [], [], is_divisible=is_divisible), []
         for chunk in sorted(chunks, key=operator.attrgetter("rank")):  # See `OutputAccumulator`.
             try:
                 spec.locations.append(self._reads.locate_file(chunk, servers))
@@ -239,9 +254,17 @@ class ExecutorPool:
         history = self._history_by_job_id[spec.job.id]
         self._runs.append(run := RunState(run_id, spec, history.expected_bytes, history.has_own_timeout))
         try:
-            run_ranges = functools.partial(self._run_ranges, run, servers)
-            with self._reads.idle_queue.occupy_slot():
-                result = await run_with_bisection(spec.chunks, history.splits, run_ranges)
+            run_ranges, depth = functools.partial(self._run_ranges, run, servers), 0
+            if spec.is_divisible:
+                history.slow_chunks = history.slow_chunks or SlowChunks(spec.job.options, self._shortens_calls)
+                measure_cost = functools.partial(self._measure_call_cost, run, servers)
+                run.find_depth = functools.partial(history.slow_chunks.check_running_chunk, measure_cost)
+                depth = await history.slow_chunks.check_unstarted_chunk(measure_cost, spec.chunks[0])
+            if depth:
+                result = RunResult(division=ChunkDivision(spec.chunks[0].index, depth))
+            else:
+                with self._reads.idle_queue.occupy_slot():
+                    result = await run_with_bisection(spec.chunks, history.splits, run_ranges)
         finally:
             self._runs.remove(run)
             self._launcher.spare_check_due.set()
@@ -250,6 +273,23 @@ class ExecutorPool:
         run.record_times(result.usage)
         result.waiting_seconds = run.waiting_seconds
         return result
+
+    async def _measure_call_cost(self, run: RunState, servers: Mapping[str, str], chunk: Chunk) -> CallCost | None:
+        """Time a chunk of `run` in another executor, which the scheduler neither counts nor suspends."""
+        spec = RunSpec(run.job, [chunk], [run.get_location(chunk)], is_timing=True)
+        self._runs.append(timing_run := RunState(_TIMING_RUN_ID, spec, 0, run.has_own_timeout))
+        try:
+            return (await self._run_ranges(timing_run, servers, [chunk], None)).call_cost
+        except (LivehistError, OSError):
+            return None
+        finally:
+            self._runs.remove(timing_run)
+            run.add_cpu_seconds(timing_run.measure_cpu_seconds())
+
+    def _forget_jobs(self, job_ids: Container[str]) -> None:
+        for job_id in [job_id for job_id in self._history_by_job_id if job_id in job_ids]:
+            if slow_chunks := self._history_by_job_id.pop(job_id).slow_chunks:
+                slow_chunks.close()
 
     async def _run_ranges(
         self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
@@ -273,7 +313,8 @@ class ExecutorPool:
                 startup_seconds = time.monotonic() - started_at
                 spec = self._reads.add_hints(run.build_spec(part_index))
                 executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files)
-                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit)
+                find_depth = run.find_depth if part_index is None else None
+                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit, find_depth)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
@@ -283,7 +324,7 @@ class ExecutorPool:
             if supervisor.has_analysis_raised and executor.was_stopped:
                 run.has_own_timeout = True
             elif not (is_evicted or has_died_idle):
-                if not result.failures:
+                if result.partial and not (result.failures or result.division):
                     self._reads.finish_run(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)

@@ -161,13 +161,12 @@ class ExecutorProcess:
                 self._cpu_seconds = measure_process_time(self._pid)
         return self._cpu_seconds
 
-    def take_contention_seconds(self) -> float:
-        """Return the time without a core since the last call, or 0 if the kernel does not count it."""
-        previous_seconds = self._contention_seconds
+    def measure_contention_seconds(self) -> float:
+        """Return the total time without a core, or 0 if the kernel does not count it."""
         if self._pid is not None and not self._is_reaped:
             with suppress(OSError):
                 self._contention_seconds = measure_run_queue_time(self._pid)
-        return self._contention_seconds - previous_seconds
+        return self._contention_seconds
 
     def set_stopped(self, is_stopped: bool) -> None:
         if is_stopped != self.is_stopped and not self._is_transferring:

@@ -5,14 +5,16 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.executor.protocol import RunSpec
+from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.job_events import WaitReason
 from livehist.model.queries import Usage
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Reservation
+from livehist.worker.executors.supervision import FindDepth
 
 
 class RunState:
@@ -20,12 +22,14 @@ class RunState:
 
     def __init__(self, run_id: int, spec: RunSpec, expected_bytes: int, has_own_timeout: bool) -> None:
         self.id = run_id
+        self.spec = spec
         self.job = spec.job
         self.user = spec.job.user
         self.ranges: list[Chunk] = spec.chunks.copy()
         self.reservation = Reservation(expected_bytes, self.user)
         self.is_waiting_for_resources = False
         self.has_own_timeout = has_own_timeout
+        self.find_depth: FindDepth | None = None
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))
         self.held_chunks = BitMap(self._location_by_index)
@@ -52,21 +56,24 @@ class RunState:
         """Give the next executor those of `ranges` that no truncation has released."""
         self.ranges, self._started_count = [chunk for chunk in ranges if chunk.index in self.held_chunks], 0
 
+    def get_location(self, chunk: Chunk) -> FileLocation | None:
+        return self._location_by_index[chunk.index]
+
     def build_spec(self, part_index: int | None) -> RunSpec:
-        locations = [self._location_by_index[chunk.index] for chunk in self.ranges]
-        return RunSpec(self.job, self.ranges.copy(), locations, part_index)
+        locations = list(map(self.get_location, self.ranges))
+        return replace(self.spec, chunks=self.ranges.copy(), locations=locations, part_index=part_index)
 
     @contextmanager
     def attach_executor(self, executor: ExecutorProcess) -> Iterator[None]:
         executor.prepare_run(len(self.ranges))
         self.executor = executor
         self._cpu_seconds -= executor.measure_cpu_seconds()
-        executor.take_contention_seconds()
+        self.waiting_seconds[WaitReason.CONTENTION] -= executor.measure_contention_seconds()
         try:
             yield
         finally:
             self._started_count = executor.status.chunk_position + 1
-            self.waiting_seconds[WaitReason.CONTENTION] += executor.take_contention_seconds()
+            self.waiting_seconds[WaitReason.CONTENTION] += executor.measure_contention_seconds()
             self._cpu_seconds, self.executor = self.measure_cpu_seconds(), None
 
     @contextmanager
@@ -88,6 +95,9 @@ class RunState:
         released = self.held_chunks - BitMap(chunk.index for chunk in self.ranges)
         self.held_chunks -= released
         return released
+
+    def add_cpu_seconds(self, seconds: float) -> None:
+        self._cpu_seconds += seconds
 
     def record_times(self, usage: Usage) -> None:
         """Include the CPU time of killed executors. An executor's own timers cannot exclude a suspension."""

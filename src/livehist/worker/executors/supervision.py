@@ -1,13 +1,22 @@
 """One run in one executor, from the daemon's side: limits, crashes and validation of the result."""
 
 import asyncio
+import math
 import signal
+from collections.abc import Callable
 
 import msgspec
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
-from livehist.executor.protocol import MEMORY_ERROR_EXIT_CODE, MODULES_BY_LIBRARY, RunReport, RunSpec, TemplateSettings
+from livehist.executor.protocol import (
+    MEMORY_ERROR_EXIT_CODE,
+    MODULES_BY_LIBRARY,
+    ChunkDivision,
+    RunReport,
+    RunSpec,
+    TemplateSettings,
+)
 from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
@@ -24,6 +33,9 @@ _CHECK_INTERVAL_SECONDS = 0.25
 _EXIT_CODE_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_RESTART_COUNT = 256  # Per run. Each call that a check repeats has its own `chunk_timeout`.
 
+# Takes a running chunk and the seconds of its calls, infinite after a timeout. Returns the depth of a division, or 0.
+FindDepth = Callable[[Chunk, float], int]
+
 
 def _describe_exit(exit_code: int | None) -> str:
     if exit_code is None:
@@ -38,7 +50,12 @@ class RunSupervisor:
     """Implements `ActiveExecutor`."""
 
     def __init__(
-        self, executor: ExecutorProcess, spec: RunSpec, settings: TemplateSettings, transfer_limit: TransferLimit
+        self,
+        executor: ExecutorProcess,
+        spec: RunSpec,
+        settings: TemplateSettings,
+        transfer_limit: TransferLimit,
+        find_depth: FindDepth | None = None,
     ) -> None:
         self.termination: Termination | None = None
         self.has_analysis_raised = False
@@ -49,6 +66,10 @@ class RunSupervisor:
         self._timeout = spec.job.options.chunk_timeout
         self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
         self._limit_failure: ChunkFailure | None = None
+        self._find_depth = find_depth
+        self._division: ChunkDivision | None = None
+        self._call_seconds = 0.0  # Of the running chunk, without start-up and without waiting for bytes or a core.
+        self._contention_seconds: float | None = None  # The executor's total at the last check.
         self._position = self._reading_position = 0
         # Time is counted in checks, so that a pause of the whole node is not charged to the chunk.
         self._chunk_check_count = self._read_check_count = 0
@@ -83,7 +104,9 @@ class RunSupervisor:
     def _build_failed_result(self, exit_code: int | None, reason: str) -> RunResult:
         chunk = self._update_position()
         result = RunResult(usage=Usage(chunk_count=self._position + 1))
-        if self.termination is Termination.OVERSIZED or exit_code in (-signal.SIGSYS, MEMORY_ERROR_EXIT_CODE):
+        if self._division is not None:
+            result.division, result.usage.chunk_count = self._division, result.usage.chunk_count - 1
+        elif self.termination is Termination.OVERSIZED or exit_code in (-signal.SIGSYS, MEMORY_ERROR_EXIT_CODE):
             reason = f"it exceeded the memory limit of {self._settings.memory_limit_bytes >> 20} MiB"
             failure = msgspec.structs.replace(failures.build_crash_failure(chunk, reason), is_oversized=True)
             result.failures, result.is_oversized = [failure], True
@@ -100,6 +123,7 @@ class RunSupervisor:
             await self._executor.send_run(self._spec)
             report, size = await self._executor.channel.receive(RunReport, self._settings.memory_limit_bytes)
             self._executor.start_transfer()
+            self._find_depth = None
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
             self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
@@ -118,6 +142,7 @@ class RunSupervisor:
         """Return the running chunk. The executor reports its position, which may only advance within the run."""
         if self._position < (position := self._executor.status.chunk_position) < len(self._spec.chunks):
             self._position, self._chunk_check_count, self._read_check_count = position, 0, 0
+            self._call_seconds = 0.0
         return self._spec.chunks[self._position]
 
     def _check_limits(self) -> None:
@@ -135,14 +160,33 @@ class RunSupervisor:
             self._executor.has_exceeded_scratch_limit = True
             self._limit_failure = failures.build_scratch_failure(chunk, self._settings.scratch_limit_bytes)
         elif self._chunk_check_count * self._check_interval < self._timeout:
-            self._schedule_check()
-            return
+            if not self._divide_chunk(chunk, self._measure_call_seconds()):
+                self._schedule_check()
+                return
         elif 2 * self._read_check_count >= self._chunk_check_count:
             chunk = self._spec.chunks[self._reading_position]
             self._limit_failure = failures.build_read_failure(chunk, f"reading exceeded chunk_timeout={self._timeout}")
-        else:
+        elif not self._divide_chunk(chunk, math.inf):
             self._limit_failure = failures.build_crash_failure(chunk, f"it exceeded chunk_timeout={self._timeout}")
         self._kill_executor()
+
+    def _measure_call_seconds(self) -> float:
+        status, previous_seconds = self._executor.status, self._contention_seconds
+        self._contention_seconds = self._executor.measure_contention_seconds()
+        if previous_seconds is not None and status.reading_position < 0 and not status.startup_depth:
+            self._call_seconds += max(0.0, self._check_interval - (self._contention_seconds - previous_seconds))
+        return self._call_seconds
+
+    def _divide_chunk(self, chunk: Chunk, call_seconds: float) -> bool:
+        if self._find_depth is not None and (depth := self._find_depth(chunk, call_seconds)):
+            self._division = ChunkDivision(chunk.index, depth)
+        return self._division is not None
+
+    def _validate_division(self, division: ChunkDivision, unfinished_indexes: BitMap) -> None:
+        chunk = next((chunk for chunk in self._spec.chunks if chunk.index == division.index), None)
+        max_depth = chunk.count_possible_halvings() if chunk and chunk.index in unfinished_indexes else 0
+        if not (self._spec.is_divisible and self._spec.part_index is None and 0 < division.depth <= max_depth):
+            raise ProtocolError(f"chunk {division.index} cannot be divided to depth {division.depth}")
 
     async def _validate_result(self, report: RunReport, payload: memoryview) -> RunResult:
         self._executor.libraries.update(MODULES_BY_LIBRARY.keys() & report.libraries)
@@ -165,11 +209,13 @@ class RunSupervisor:
             if failure.replica != strip_credentials(expected_replica) or is_too_long:
                 raise ProtocolError(f"the failure of chunk {failure.chunk_index} is malformed")
             report.failures[index] = msgspec.structs.replace(failure, replica=expected_replica)
+        if report.division is not None:
+            self._validate_division(report.division, BitMap(replicas) - coverage)
         if not all(0 <= value < 2**48 for value in msgspec.structs.astuple(report.usage)):
             raise ProtocolError(f"{report.usage} is out of range")
         if any(failure.kind is FailureKind.CRASH for failure in report.failures):
             partial = None  # The failed chunk may have been added in part.
         self.has_analysis_raised = any(item.kind in (FailureKind.USER, FailureKind.SKIPPED) for item in report.failures)
-        return RunResult(
-            partial, report.failures, report.usage, column_names=report.column_names, profile=report.profile
-        )
+        result = RunResult(partial, report.failures, report.usage, column_names=report.column_names)
+        result.division, result.call_cost, result.profile = report.division, report.call_cost, report.profile
+        return result

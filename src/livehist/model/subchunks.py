@@ -1,0 +1,95 @@
+"""The indexes of subchunks: the halves of a plan's chunk, their halves, and so on. See journal/call-sizes.md.
+
+The high bits of an index number a node of that binary tree. The plan's chunk is node 0, and node n has the halves
+2n + 1 and 2n + 2. One node of all chunks thus forms a dense bitmap. A chunk that is divided is replaced by subchunks,
+which are scheduled and saved like any other chunk.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from pyroaring import BitMap
+
+NODE_SHIFT = 23
+FIRST_SUBCHUNK_INDEX = 1 << NODE_SHIFT
+PLAN_INDEX_MASK = FIRST_SUBCHUNK_INDEX - 1  # Selects the index of the plan's chunk from that of its subchunk.
+MAX_DEPTH = 8
+RANKS_PER_CHUNK = 1 << MAX_DEPTH
+INDEX_LIMIT = (2 * RANKS_PER_CHUNK - 1) << NODE_SHIFT
+_SHARE_BY_NODE = np.repeat(0.5 ** np.arange(MAX_DEPTH + 1), 1 << np.arange(MAX_DEPTH + 1)).astype(np.float32)
+
+
+class Division(NamedTuple):
+    """The chunks `divided` are replaced by `subchunks`, which have the same events."""
+
+    divided: BitMap
+    subchunks: BitMap
+
+    def replace_chunks(self, chunks: BitMap) -> None:
+        """Replace the divided ones among `chunks` by their subchunks, in place."""
+        if divided := chunks & self.divided:
+            chunks -= divided
+            chunks |= self.subchunks if divided == self.divided else select_descendants(self.subchunks, divided)
+
+
+def get_depth(index: int) -> int:
+    """Return how many times the plan's chunk is halved to give the chunk `index`."""
+    return ((index >> NODE_SHIFT) + 1).bit_length() - 1
+
+
+def get_parent(index: Any) -> Any:
+    """`index` is that of a subchunk, or an array of them."""
+    return ((index >> NODE_SHIFT) - 1) >> 1 << NODE_SHIFT | index & PLAN_INDEX_MASK
+
+
+def get_shares(indexes: NDArray[np.uint32]) -> NDArray[np.float32]:
+    """Return 2**-depth for each of `indexes`, which is about its share of the events of the plan's chunk."""
+    return _SHARE_BY_NODE.take(indexes >> NODE_SHIFT)
+
+
+def list_halves(index: int) -> tuple[int, int]:
+    first_index = index + (index & ~PLAN_INDEX_MASK) + FIRST_SUBCHUNK_INDEX
+    return first_index, first_index + FIRST_SUBCHUNK_INDEX
+
+
+def to_array(chunks: BitMap) -> NDArray[np.uint32]:
+    return np.asarray(chunks.to_array())
+
+
+def select_subchunks(chunks: BitMap) -> BitMap:
+    return chunks[chunks.rank(PLAN_INDEX_MASK) :] if chunks and chunks.max() > PLAN_INDEX_MASK else BitMap()
+
+
+def select_descendants(chunks: BitMap, ancestors: BitMap) -> BitMap:
+    """Return those of `chunks` that are in `ancestors`, or are subchunks of one of them."""
+    selected, indexes = chunks & ancestors, to_array(select_subchunks(chunks))
+    parents = indexes
+    while len(indexes):
+        parents = get_parent(parents)
+        selected.update(indexes[np.isin(parents, to_array(ancestors))].tolist())
+        indexes, parents = indexes[parents > PLAN_INDEX_MASK], parents[parents > PLAN_INDEX_MASK]
+    return selected
+
+
+def _list_ancestors(chunks: BitMap) -> BitMap:
+    ancestors = BitMap()
+    while chunks := BitMap(get_parent(to_array(select_subchunks(chunks))).tolist()):
+        ancestors |= chunks
+    return ancestors
+
+
+def list_second_halves(chunks: BitMap) -> BitMap:
+    """Return the subchunks that begin at each boundary at which a chunk was halved to give `chunks`."""
+    return BitMap(list_halves(index)[1] for index in _list_ancestors(chunks))
+
+
+def find_division(chunks: BitMap, subchunks: BitMap) -> Division:
+    """Return the fewest halvings of `chunks` that give those of `subchunks` which lie inside them."""
+    ancestors = _list_ancestors(subchunks)
+    division = Division(level := chunks & ancestors, BitMap())
+    while level:
+        halves = BitMap(half for index in level for half in list_halves(index))
+        level = halves & ancestors
+        division.subchunks.update(halves - level)
+    return division

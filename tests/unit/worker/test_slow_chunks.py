@@ -1,0 +1,82 @@
+"""The decisions to divide a chunk because of its time."""
+
+import asyncio
+import math
+
+import pytest
+
+from livehist.executor.protocol import CallCost
+from livehist.model.chunks import SPLIT_VERSION, Chunk
+from livehist.model.files import FileRecord
+from livehist.model.queries import QueryOptions
+from livehist.worker.executors.slow_chunks import TIMED_OUT_DEPTH, SlowChunks
+
+EVENT_COUNT = 1000
+FILE = FileRecord("a.root", "Events", 1, 2 * EVENT_COUNT, b"", ())
+FIRST_CHUNK, SECOND_CHUNK = (Chunk(i, i, "dy", FILE, i * EVENT_COUNT, (i + 1) * EVENT_COUNT) for i in range(2))
+
+
+class Node:
+    def __init__(self, chunk_seconds, fixed_seconds=0.0, draws_numbers=False, split_version=SPLIT_VERSION):
+        self.cost = CallCost(fixed_seconds, chunk_seconds / EVENT_COUNT, draws_numbers)
+        self.measured_chunks = []
+        self.slow_chunks = SlowChunks(QueryOptions(split_version=split_version), shortens_calls=True)
+
+    async def measure_cost(self, chunk):
+        self.measured_chunks.append(chunk)
+        return self.cost
+
+    def check_chunk(self, chunk, call_seconds):
+        async def check_twice():
+            self.slow_chunks.check_running_chunk(self.measure_cost, chunk, call_seconds)
+            await asyncio.sleep(0)
+            return self.slow_chunks.check_running_chunk(self.measure_cost, chunk, call_seconds)
+
+        return asyncio.run(check_twice())
+
+    def check_unstarted_chunk(self, chunk):
+        return asyncio.run(self.slow_chunks.check_unstarted_chunk(self.measure_cost, chunk))
+
+
+@pytest.mark.parametrize(
+    ("node", "call_seconds", "expected_depth"),
+    [
+        (Node(50), 1, 0),
+        (Node(50), 2, 5),
+        (Node(50), 20, 0),
+        (Node(3.9), 1.5, 0),
+        (Node(50, fixed_seconds=1), 2, 2),
+        (Node(50, fixed_seconds=2), 2, 0),
+        (Node(0, fixed_seconds=math.inf), 2, 0),
+        (Node(500, draws_numbers=True), 2, 0),
+        (Node(700, draws_numbers=True), 2, 3),
+        (Node(500, split_version=0), 150, 0),
+        (Node(700, split_version=0), 2, 0),
+        (Node(700, split_version=0), 150, 3),
+        (Node(700, fixed_seconds=200), 2, 0),
+    ],
+)
+def test_depth_of_running_chunk(node, call_seconds, expected_depth):
+    assert node.check_chunk(FIRST_CHUNK, call_seconds) == expected_depth
+
+
+def test_cost_that_explains_a_call_is_not_measured_again():
+    node = Node(3)
+    assert [node.check_chunk(chunk, 2) for chunk in (FIRST_CHUNK, SECOND_CHUNK)] == [0, 0]
+    assert node.check_unstarted_chunk(SECOND_CHUNK) == 0
+    assert node.measured_chunks == [FIRST_CHUNK]
+
+
+def test_chunk_after_a_slow_one_is_divided_before_its_call_only_if_it_is_slow_too():
+    node = Node(50)
+    node.check_chunk(FIRST_CHUNK, 2)
+    assert node.check_unstarted_chunk(SECOND_CHUNK) == 5
+    node.cost = CallCost(0.0, 0.0, False)
+    assert node.check_unstarted_chunk(SECOND_CHUNK) == 0
+
+
+@pytest.mark.parametrize(("fixed_seconds", "expected_depth"), [(0.1, TIMED_OUT_DEPTH), (math.inf, 0)])
+def test_timed_out_chunk_is_divided_if_a_few_events_are_fast(fixed_seconds, expected_depth):
+    node = Node(1, fixed_seconds)
+    assert node.check_chunk(FIRST_CHUNK, 150) == 0
+    assert node.check_chunk(FIRST_CHUNK, math.inf) == expected_depth
