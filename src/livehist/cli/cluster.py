@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from typer import Argument, Option
 
+from livehist.cli.options import omit_unset, parse_assignments, parse_toml_assignments
 from livehist.cli.terminal import print_line, print_table
 from livehist.errors import InvalidRequestError
 
@@ -39,9 +40,30 @@ def run_submaster(config: ConfigPath) -> None:
     _run_node(config, "submaster")
 
 
-def run_worker(config: ConfigPath) -> None:
-    """Run a worker until SIGTERM."""
-    _run_node(config, "worker")
+def run_worker(
+    config: Annotated[Path | None, Option(dir_okay=False, help="The TOML configuration of a static worker.")] = None,
+    join_token_file: Annotated[Path | None, Option(help="Instead, join the pool of this `pool create` file.")] = None,
+    slots: Annotated[int | None, Option(min=1, help="Default: the cores of the batch job or container.")] = None,
+    idle_timeout: Annotated[float | None, Option(help="Leave the pool after this many seconds without work.")] = None,
+    port_range: Annotated[str | None, Option(metavar="FIRST-LAST", help="Ports that the firewall admits.")] = None,
+    outbound_only: Annotated[bool, Option("--outbound-only", help="Use only connections that it opens.")] = False,
+    settings: Annotated[
+        list[str] | None, Option("--set", metavar="KEY=VALUE", help="Any other key of a worker. Repeatable.")
+    ] = None,
+) -> None:
+    """Run a worker until SIGTERM. It then delivers its outputs before it exits."""
+    if (config is None) == (join_token_file is None):
+        raise InvalidRequestError("pass exactly one of --config and --join-token-file")
+    values = parse_toml_assignments("--set", settings or []) | omit_unset(slot_count=slots, idle_timeout=idle_timeout)
+    if join_token_file is not None:
+        _limit_blas_threads()
+        from livehist.deploy.pool_worker import run_pool_worker
+
+        run_pool_worker(join_token_file, None if outbound_only else _parse_port_range(port_range or "0"), values)
+    elif values or port_range or outbound_only:
+        raise InvalidRequestError("with --config, all settings belong in that file")
+    elif config is not None:
+        _run_node(config, "worker")
 
 
 @cluster_app.command("init")
@@ -96,8 +118,8 @@ def start_cluster(
     with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as resources:
         cluster: LocalCluster | hosting.ConfiguredCluster
         if config_directory is None:
-            sites = _parse_assignments("--site", "NAME=ROOT", site) if site else _list_sites(data)
-            users_by_site = _parse_assignments("--readers", "SITE=USERS", readers or [])
+            sites = parse_assignments("--site", "NAME=ROOT", site) if site else _list_sites(data)
+            users_by_site = parse_assignments("--readers", "SITE=USERS", readers or [])
             readers_by_site = choose_local_readers(sites, users_by_site, state_directory)
             arguments = (workers_per_site, slots_per_worker, state_directory, wan_rtt_ms, wan_mbit_s)
             cluster = LocalCluster(sites, *arguments, master_count=master_count, readers=readers_by_site)
@@ -153,10 +175,14 @@ def _run_node(config_path: Path, role: str) -> None:
     if config.role != role:
         raise InvalidRequestError(f"{config_path} configures a {config.role}, not a {role}")
 
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # A daemon uses no BLAS, so numpy need not start a thread per core.
+    _limit_blas_threads()
     from livehist.deploy.daemon import run_node
 
     run_node(config)
+
+
+def _limit_blas_threads() -> None:
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # A daemon uses no BLAS, so numpy need not start a thread per core.
 
 
 def _build_foreground_command(context: typer.Context) -> list[str]:
@@ -168,15 +194,11 @@ def _build_foreground_command(context: typer.Context) -> list[str]:
     return command
 
 
-def _parse_assignments(option: str, form: str, arguments: list[str]) -> dict[str, str]:
-    values: dict[str, str] = {}
-    for argument in arguments:
-        name, _, value = argument.partition("=")
-        if not value or name in values:
-            key = form.partition("=")[0]
-            raise InvalidRequestError(f"{option} must have the form {form} with a unique {key}, not {argument!r}")
-        values[name] = value
-    return values
+def _parse_port_range(text: str) -> range:
+    first, _, last = text.partition("-")
+    if not (first.isdecimal() and (last or first).isdecimal() and int(first) <= int(last or first) <= 65535):
+        raise InvalidRequestError(f"--port-range must have the form FIRST-LAST, such as 10000-10100, not {text!r}")
+    return range(int(first), int(last or first) + 1)
 
 
 def _list_sites(directory: Path) -> dict[str, str]:

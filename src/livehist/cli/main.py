@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from livehist.cli import admin, analysis, datasets, demo, diagnostics, queries
+from livehist.cli import admin, analysis, datasets, demo, diagnostics, pools, queries
 from livehist.cli.cluster import cluster_app, run_master, run_submaster, run_worker
 from livehist.cli.terminal import print_error, print_line
 from livehist.errors import IncompleteResultError, LivehistError, QueryCancelledError
@@ -34,6 +34,7 @@ cluster_app.command("drain")(admin.drain_node)
 cluster_app.command("usage")(admin.show_usage)
 app.add_typer(cluster_app, name="cluster", rich_help_panel="Administration")
 app.add_typer(admin.token_app, name="token", rich_help_panel="Administration")
+app.add_typer(pools.pool_app, name="pool", rich_help_panel="Administration")
 app.command("forget-root", rich_help_panel="Administration")(admin.forget_storage_root)
 app.command("master", rich_help_panel="Administration")(run_master)
 app.command("submaster", rich_help_panel="Administration")(run_submaster)

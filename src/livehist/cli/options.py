@@ -1,12 +1,17 @@
 """Options that several commands share."""
 
+import contextlib
 import functools
 import inspect
+import tomllib
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Annotated, Any
 
 from typer import Option
+
+from livehist.errors import InvalidRequestError
 
 _CONNECTION_OPTIONS = {
     "url": "livehist://host:port[,host:port...]. Default: $LIVEHIST_URL, then the settings file.",
@@ -35,10 +40,21 @@ ServeWeb = Annotated[bool, Option("--web/--no-web", help="Serve live plots to a 
 
 def pass_client(command: Callable[..., None]) -> Callable[..., None]:
     """Replace the first parameter of `command`, a connected client, by the connection options."""
+    return inject_connection(_connect_client, command)
+
+
+def _connect_client(**options: Any) -> AbstractContextManager[Any]:
+    from livehist.client.client import connect
+
+    return connect(**options)
+
+
+def inject_connection(
+    connect: Callable[..., AbstractContextManager[Any]], command: Callable[..., None]
+) -> Callable[..., None]:
+    """Like `pass_client`, with the client that `connect` returns for the connection options."""
 
     def run_command(**arguments: Any) -> None:
-        from livehist.client.client import connect
-
         with connect(**{name: arguments.pop(name) for name in _CONNECTION_OPTIONS}) as client:
             command(client, **arguments)
 
@@ -50,6 +66,27 @@ def pass_client(command: Callable[..., None]) -> Callable[..., None]:
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run_command
+
+
+def parse_assignments(option: str, form: str, arguments: list[str]) -> dict[str, str]:
+    values: dict[str, str] = {}
+    for argument in arguments:
+        name, _, value = argument.partition("=")
+        if not value or name in values:
+            key = form.partition("=")[0]
+            raise InvalidRequestError(f"{option} must have the form {form} with a unique {key}, not {argument!r}")
+        values[name] = value
+    return values
+
+
+def parse_toml_assignments(option: str, arguments: list[str]) -> dict[str, Any]:
+    """A value that is no TOML number, Boolean, string, array or table is taken as plain text."""
+    values: dict[str, Any] = parse_assignments(option, "KEY=VALUE", arguments)
+    for key, text in values.items():
+        with contextlib.suppress(tomllib.TOMLDecodeError):
+            if isinstance(value := tomllib.loads(f"value = {text}")["value"], int | float | str | list | dict):
+                values[key] = value
+    return values
 
 
 def omit_unset(**options: Any) -> dict[str, Any]:

@@ -1,18 +1,17 @@
 """A parent's table of the members at or below one child."""
 
-import itertools
 from collections.abc import Iterator
 
 from livehist.model.control_messages import Report
-from livehist.model.members import Member
+from livehist.model.members import Member, select_servers
 
 MAX_SERVERS_PER_ROOT = 8
 
 
 class Capacity:
-    """`members`, by name, and totals over them. A change takes time in proportion to the roots of one member.
+    """`members`, by name, and totals over them. A change concerns only the roots of one member.
 
-    `servers_by_root` has the addresses of some file services. A sub-master serves a root only if no worker does.
+    `servers_by_root` has the addresses of some file services. See `select_servers`.
     """
 
     def __init__(self) -> None:
@@ -53,7 +52,7 @@ class Capacity:
         self.column_cache_bytes += sign * member.column_cache_bytes
         for root in set(member.roots):
             if members := self.members_by_root[root]:
-                addresses = (item.address for item in members.values() if item.name or len(members) == 1)
-                self.servers_by_root[root] = list(itertools.islice(addresses, MAX_SERVERS_PER_ROOT))
+                servers = select_servers(members.values())[:MAX_SERVERS_PER_ROOT]
+                self.servers_by_root[root] = [server.address for server in servers]
             else:
                 del self.members_by_root[root], self.servers_by_root[root]

@@ -4,7 +4,7 @@ import functools
 import logging
 import os
 from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -13,7 +13,14 @@ import psutil
 from livehist.catalog.names import ADMIN_USER
 from livehist.client.settings import get_settings_path
 from livehist.control.cluster_identity import IdentityFile
-from livehist.deploy.config import MasterConfig, NodeConfig, SiteNodeConfig, SubmasterConfig, WorkerConfig
+from livehist.deploy.config import (
+    MasterConfig,
+    NodeConfig,
+    PoolWorkerConfig,
+    SiteNodeConfig,
+    SubmasterConfig,
+    WorkerConfig,
+)
 from livehist.deploy.metadata_store import open_metadata_store
 from livehist.deploy.root_readers import check_readers, list_declared_readers
 from livehist.environment.profile import get_profile
@@ -21,6 +28,7 @@ from livehist.environment.store import EnvironmentStore
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.derived_store import DirectoryStore
+from livehist.file_service.index_mirror import IndexMirror
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.master.server import MasterServer
@@ -92,6 +100,7 @@ async def _assemble_master(
         retention_seconds=config.retention_seconds,
         user_quota_bytes=config.user_quota_bytes,
         package_index=config.package_index,
+        cluster_secret=config.cluster_secret,
     )
     watchdog = DiskWatchdog(directory)
     server = MasterServer(
@@ -108,6 +117,9 @@ def _assemble_submaster(
     store = _open_derived_store(config)
     watchdog, store_watchdog = _create_watchdogs(config)
     file_service = _create_file_service(config, store.root, resources)
+    for path in filter(None, (root.index_directory for root in config.storage_roots)):
+        with suppress(OSError):  # Pool workers use it only if it exists.
+            os.makedirs(path, exist_ok=True)
     server = SubmasterServer(
         site=config.site,
         address=config.address,
@@ -135,6 +147,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     environment_directory.mkdir(exist_ok=True)  # Only an existing directory can be hidden from executors.
     file_service = _create_file_service(config, store.root, resources, column_cache)
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
+    pool_name = config.pool if isinstance(config, PoolWorkerConfig) else ""
+    replicator = Replicator(config.address, network, root_directory)
+    replicate_file = functools.partial(replicator.move_file, store) if pool_name else replicator.replicate_file
     if forbids_ptrace := not can_set_hash_secret():
         logger.warning("this worker forbids ptrace: all queries of the cluster order sets as with PYTHONHASHSEED=0")
 
@@ -144,7 +159,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             node_name=config.name,
             slot_count=slot_count,
             storage_roots=[*config.storage_roots, store.root],
-            derived_storage=DerivedStorage(store, Replicator(config.address, network, root_directory).replicate_file),
+            derived_storage=DerivedStorage(store, replicate_file),
             root_directory=root_directory,
             network=network,
             scratch_directory=Path(config.state_directory) / "scratch",
@@ -162,7 +177,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
             template_hash_secret=b"" if forbids_ptrace else bytes.fromhex(config.template_hash_secret),
-            account_owner=ADMIN_USER if config.tls is None else None,  # Whoever started this one-machine cluster.
+            account_owner=None if config.uses_tls else ADMIN_USER,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,
             node_memory_limit_bytes=config.memory_limit_bytes,
             scratch_limit_bytes=config.executor_scratch_limit_bytes,
@@ -193,7 +208,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         column_cache_bytes=config.column_cache_bytes,
         identity_file=IdentityFile(Path(config.state_directory)),
         forbids_ptrace=forbids_ptrace,
-        readers_by_root=list_declared_readers(config.storage_roots),
+        pool=pool_name,
+        index_mirror=_create_index_mirror(config, network, root_directory) if pool_name else None,
+        readers_by_root=list_declared_readers([] if pool_name else config.storage_roots),
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
         recorder=Recorder(slot_count, read_counters),
@@ -201,13 +218,24 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     (pool,) = pools
     resources.push_async_callback(pool.close)
     await pool.start()  # The worker attaches to its sub-master only once it can run a packet.
-    drain = functools.partial(leave_cluster, config.name, server, store, network, config.drain_timeout)
+    drain = functools.partial(
+        leave_cluster, config.name, server, None if pool_name else store, network, config.drain_timeout
+    )
     return Assembly(server, [server.run, watchdog.run, store_watchdog.run], drain)
+
+
+def _create_index_mirror(config: WorkerConfig, network: Network, directory: RootDirectory) -> IndexMirror | None:
+    roots = {
+        root.name: root
+        for root in config.storage_roots
+        if (root.index_directory or "").startswith(config.state_directory)
+    }
+    return IndexMirror(roots, network, directory.get_parent_address) if roots else None
 
 
 def _trusts_all_users(config: SiteNodeConfig) -> bool:
     """Without a certificate, the cluster is on loopback, and every user has an account on this machine."""
-    return config.tls is None or (isinstance(config, WorkerConfig) and config.allow_unconfined_executors)
+    return not config.uses_tls or (isinstance(config, WorkerConfig) and config.allow_unconfined_executors)
 
 
 def _select_url_policy(config: SiteNodeConfig) -> UrlPolicy:

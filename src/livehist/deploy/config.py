@@ -85,6 +85,10 @@ class NodeConfig(ConfigTable, kw_only=True, tag_field="role"):
             raise InvalidRequestError("set exactly one of [tls] and cluster_secret")
         self._check_addresses([self.address, self.get_listen_address(), *self.routes.values()])
 
+    @property
+    def uses_tls(self) -> bool:
+        return self.tls is not None
+
     def get_listen_address(self) -> str:
         return self.listen_address or self.address
 
@@ -203,6 +207,20 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
         super().resolve_paths(resolve)
         self.execution_log = self.execution_log and resolve(self.execution_log)
         self.readable_paths = list(map(resolve, self.readable_paths))
+
+
+class PoolWorkerConfig(WorkerConfig, kw_only=True, tag="pool_worker"):
+    """It is never stored. The worker's credentials and its listening socket come from its pool."""
+
+    pool: str
+    idle_timeout: Annotated[float, Meta(gt=0)] | None = None
+
+    def __post_init__(self) -> None:
+        pass
+
+    @property
+    def uses_tls(self) -> bool:
+        return self.cluster_secret is None
 
 
 def check_unique(description: str, values: list[str]) -> None:

@@ -14,20 +14,26 @@ import uvloop
 
 from livehist.deploy.allocator import configure_allocator, trim_heap_periodically
 from livehist.deploy.assembly import Service, assemble_node
-from livehist.deploy.config import MasterConfig, NodeConfig
+from livehist.deploy.config import MasterConfig, NodeConfig, PoolWorkerConfig, SiteNodeConfig, SubmasterConfig
 from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.deploy.garbage_collection import collect_periodically, configure_collector
 from livehist.deploy.result_memory import configure_results
 from livehist.errors import LivehistError
+from livehist.membership.join import Membership
+from livehist.membership.trust import PoolGate
 from livehist.merging.processes import MergeForkServer
 from livehist.merging.store import ResultStore
 from livehist.metrics import CERTIFICATE_EXPIRY
+from livehist.model.pool_messages import SiteSettings
 from livehist.outputs.partial import warm_up
 from livehist.system.pinned_directory import pin_directory
 from livehist.tasks import run_all
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
+from livehist.transport.pool_workers import split_worker_address
 from livehist.transport.tcp import TcpNetwork
+from livehist.worker.departure import call_when_idle
+from livehist.worker.server import WorkerServer
 
 logger = logging.getLogger(__name__)
 
@@ -37,8 +43,11 @@ _THREAD_COUNT = 64  # For blocking calls. Computations use the pools of `livehis
 _GIL_SWITCH_INTERVAL_SECONDS = 0.002
 
 
-def run_node(config: NodeConfig) -> None:
-    """Run the node in this process until SIGTERM or SIGINT. An exception in any of its services ends it."""
+def run_node(config: NodeConfig, membership: Membership | None = None) -> None:
+    """Run the node in this process until SIGTERM or SIGINT. An exception in any of its services ends it.
+
+    A pool worker has its `membership`.
+    """
     log_format = f"%(asctime)s {config.name} %(levelname)s %(name)s: %(message)s"
     logging.basicConfig(stream=sys.stderr, format=log_format, force=True)
     logging.getLogger("livehist").setLevel(config.log_level)
@@ -53,7 +62,7 @@ def run_node(config: NodeConfig) -> None:
             pin_directory(Path(config.state_directory))
         _serve_metrics(config)
         with contextlib.suppress(asyncio.CancelledError):
-            uvloop.run(_serve_node(config, merge_server))
+            uvloop.run(_serve_node(config, merge_server, membership))
     logger.info("stopped")
 
 
@@ -69,21 +78,39 @@ def load_credentials(config: NodeConfig) -> Credentials:
     return load_node_credentials(config.tls) if config.tls else Credentials(cluster_secret=config.cluster_secret)
 
 
-async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None) -> None:
+async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None, membership: Membership | None) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT, "livehist-blocking"))
     shutdown = _Shutdown()
-    network = TcpNetwork(load_credentials(config), config.routes)
+    credentials = membership.credentials if membership else load_credentials(config)
+    network = TcpNetwork(credentials, config.routes)
     async with contextlib.AsyncExitStack() as resources:
         assembly, _ = await asyncio.gather(
             assemble_node(config, network, resources, ResultStore(merge_server)), asyncio.to_thread(warm_up)
         )
         configure_collector()
         resources.push_async_callback(network.close)
-        await network.listen(config.get_listen_address(), assembly.handler)
-        logger.info("%s of site %s listens on %s", config.role, config.site, config.get_listen_address())
+        address = membership.listening_socket if membership else config.get_listen_address()
+        if isinstance(config, SiteNodeConfig):
+            gate = PoolGate(assembly.handler, network, credentials, _describe_site(config))
+            await network.listen(address, gate, gate)
+        else:
+            await network.listen(address, assembly.handler)
+        endpoint = split_worker_address(config.get_listen_address())[1]
+        state = f"listens on {endpoint}" if endpoint else "accepts no connection, so it uses outbound ones"
+        logger.info("%s of site %s %s", config.role, config.site, state)
         services = [service() for service in assembly.services] + ([merge_server.supervise()] if merge_server else [])
         shutdown.drain = assembly.drain
+        if membership and isinstance(config, PoolWorkerConfig) and isinstance(worker := assembly.handler, WorkerServer):
+            services.append(membership.renew_certificates(worker.measure_detached_seconds))
+            services.append(call_when_idle(worker, config.idle_timeout, shutdown.start_drain))
         await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])
+
+
+def _describe_site(config: SiteNodeConfig) -> SiteSettings | None:
+    if not isinstance(config, SubmasterConfig):
+        return None
+    hidden_paths = [*config.hidden_paths, *config.list_private_paths()]  # A worker may share a host or a file system.
+    return SiteSettings(config.storage_roots, hidden_paths, config.package_index)
 
 
 async def _monitor_node_certificates(config: NodeConfig) -> None:
@@ -106,12 +133,17 @@ class _Shutdown:
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, self._handle_signal, signal_number)
 
-    def _handle_signal(self, signal_number: int) -> None:
-        if self.drain is not None and self._drain_task is None:
+    def start_drain(self) -> None:
+        if self.drain is None:
+            self._cancel_task()
+        elif self._drain_task is None:
             self._drain_task = asyncio.create_task(self.drain())
             self._drain_task.add_done_callback(lambda _: self._cancel_task())
-        elif self.drain is None or signal_number == signal.SIGINT:
+
+    def _handle_signal(self, signal_number: int) -> None:
+        if self._drain_task is not None and signal_number == signal.SIGINT:
             self._cancel_task()
+        self.start_drain()
 
     def _cancel_task(self) -> None:
         if self._task is not None and not self._task.cancelling() and self._task.cancel():

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any, Self, get_args
 import msgspec
 
 from livehist.catalog.names import ADMIN_USER
+from livehist.client.pools import PoolClient
 from livehist.client.settings import read_settings
 from livehist.deploy.config import NAME_PATTERN, NodeConfig, Role, SiteNodeConfig, resolve_location
 from livehist.deploy.config_directory import ConfigDirectory
@@ -164,6 +165,12 @@ class LocalCluster:
         node = self._start_node(config)
         self._group.wait_until_attached([node], self._settings)
         return node
+
+    def create_pool(self, name: str, site: str, token_file: Location) -> None:
+        """Write the `token_file` with which `livehist worker --join-token-file` joins `site`."""
+        self._check_open()
+        with PoolClient(self._settings) as client:
+            client.create_pool(name, site, Path(token_file))
 
     def set_link(
         self, site: str, other_site: str | None = None, *, rtt_ms: float | None = None, mbit_s: float | None = None

@@ -137,6 +137,7 @@ class TopologyPlanner:
                 **self._allocate_node("submaster", name, site.submaster),
                 master_addresses=masters[0].master_addresses,
                 storage_roots=self._build_shared_roots(name),
+                package_index=self._resolve_package_index(site.package_index),  # For the workers of pools.
                 hidden_paths=hidden_paths,
             )
             for name, site in self._topology.sites.items()

@@ -18,6 +18,7 @@ from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.index.store import decode_record
 from livehist.events.listing import join_location
 from livehist.events.sources import FileSource, is_local, open_source
+from livehist.file_service.index_mirror import load_stored_index
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
@@ -29,6 +30,7 @@ from livehist.model.catalog_messages import (
     DescribeFiles,
     Descriptions,
     FileRequest,
+    GetStoredIndex,
     ListFiles,
     Listing,
     ProbeFileService,
@@ -85,6 +87,8 @@ class FileService:
         if request.user is not None:
             raise AuthenticationError("only nodes of the cluster may call the file service")
         match request.message:
+            case GetStoredIndex(root) as message:
+                return Reply(payload=[await asyncio.to_thread(load_stored_index, self._get_root(root), message)])
             case ProbeFileService():
                 return Reply()
             case ListFiles(root, user):

@@ -28,6 +28,7 @@ from livehist.master.drains import Drains
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
+from livehist.master.pool_service import PoolService, is_pool_request
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.retention import RetentionClock
@@ -39,6 +40,7 @@ from livehist.master.settings import LeaderSettings
 from livehist.master.term_log import TermLog
 from livehist.master.tokens import TokenTable
 from livehist.master.workers import WorkerTable
+from livehist.membership.pool_table import PoolTable
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.store import ResultStore
 from livehist.model.client_messages import DrainProgress, Mutation, VerifyDataset
@@ -108,6 +110,10 @@ class Leader:
         )
         self._workers = WorkerTable(store, network, self._machine.children, self._derived)
         self._machine_table = MachineTable()
+        self.pools = PoolTable(store, network, self._machine.children, settings.site_names, settings.cluster_secret)
+        self._pool_service = PoolService(
+            self.pools, self._requests, self._machine, self._runner, settings.master_addresses
+        )
         self._access = RootAccess(store, self.catalog.get_manifest)
         self._checks = DatasetChecks(
             self._access, self._machine.children, self.catalog, self._table, self._runner, self._derived
@@ -142,6 +148,7 @@ class Leader:
             self._requests.load(),
             self._workers.load(),
             self._access.load(),
+            self.pools.load(),
             self._term_log.load(),
             self._retention_clock.load(),
         )
@@ -175,6 +182,7 @@ class Leader:
                 return
             for token in (report.term_token, *report.worker_term_tokens):
                 self._term_log.check_term_token(token)
+            self.pools.trust_sender.answer_report(report)
         if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
@@ -189,6 +197,10 @@ class Leader:
         self._execute_commands()
 
     async def handle_request(self, request: Request) -> Reply:
+        if request.user is not None and is_pool_request(request.message, request.user):
+            await self._check_foreign_sites(request.message)
+            await self._store.confirm_leadership()
+            return Reply(await self._pool_service.answer_request(request.message, request.user))
         if request.user is not None:
             await self._check_foreign_sites(request.message)
             if isinstance(request.message, VerifyDataset):

@@ -5,7 +5,7 @@ import itertools
 import math
 import secrets
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from pyroaring import BitMap
@@ -78,6 +78,7 @@ class MasterMachine(Parent[ClusterJob]):
         # A master that is restored from a backup repeats its terms.
         super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
         self.may_time_out = True  # False while another master may reach sites that this one does not.
+        self.expects_workers: Callable[[], bool] = bool  # Whether batch jobs are pending.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self._topology = Topology(self.children)
         self._member_changes: list[MemberChange] = []
@@ -375,7 +376,9 @@ class MasterMachine(Parent[ClusterJob]):
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
         members = (member for site in self.children.values() for member in site.capacity.members.values())
-        if not availability.local_by_site and any(member.is_changing_sites for member in members):
+        if not availability.local_by_site and (
+            self.expects_workers() or any(item.is_changing_sites for item in members)
+        ):
             availability.blocked_since = now
             return
         is_missing = availability.confirm_missing(ledger.owned, self._get_timeout(job, now), now)

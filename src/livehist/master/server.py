@@ -166,7 +166,7 @@ class MasterServer:
 
     async def _verify_token(self, token: str) -> str:
         if leader := self._view_leader:
-            return await leader.tokens.authenticate_user(token)
+            return leader.pools.find_user(token) or await leader.tokens.authenticate_user(token)
         user = _UnverifiedUser()
         user.token = token
         return user

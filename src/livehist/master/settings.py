@@ -1,6 +1,6 @@
 """The part of a master's configuration that its server and its leader need."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -15,3 +15,4 @@ class LeaderSettings:
     retention_seconds: float | None
     user_quota_bytes: int
     package_index: str | None = None
+    cluster_secret: str | None = field(default=None, repr=False)

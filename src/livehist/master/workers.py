@@ -1,4 +1,4 @@
-"""Every worker that has attached to the cluster, so that a leader knows which are lost and which were drained."""
+"""Every static worker that has attached to the cluster, so that a leader knows which are lost or drained."""
 
 import asyncio
 import contextlib
@@ -107,6 +107,8 @@ class WorkerTable:
             # The worker may have left the site during the call.
             if not response.get_message(DrainProgress).is_drained or site.capacity.slots_by_worker.get(name) != 0:
                 return False
+            if site.capacity.members[name].pool:
+                return True
             record = replace(_build_record(site, name), is_draining=True, may_return=True)
         elif name in self._records:
             if get_time() < self._reattach_deadlines.setdefault(name, get_time() + REATTACH_TIMEOUT_SECONDS):
@@ -169,6 +171,8 @@ class WorkerTable:
         """Only a restart ends a drain."""
         for site in self._sites.values():
             for name, slot_count in site.capacity.slots_by_worker.items():
+                if site.capacity.members[name].pool:
+                    continue
                 record = _build_record(site, name)
                 if slot_count and self._records.get(name) != record and not self._is_draining(name, record.incarnation):
                     yield name, record

@@ -107,6 +107,14 @@ class ReadIndex(Message):
     prediction: ColumnPrediction
 
 
+class GetStoredIndex(Message):
+    """To a file service. The response's payload is the file's encoded `StoredIndex`."""
+
+    root: str
+    name: str
+    tree: str
+
+
 class ScanSite(Message):
     """From the leader to a sub-master, which passes the work on to the file services of `roots`.
 

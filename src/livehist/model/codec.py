@@ -17,6 +17,7 @@ from livehist.model import (
     derived_messages,
     message,
     node_messages,
+    pool_messages,
     time_breakdown,
 )
 from livehist.model.message import Message
@@ -34,6 +35,7 @@ _MESSAGE_TYPES = [
         derived_messages,
         message,
         node_messages,
+        pool_messages,
         time_breakdown,
     )
     for value in vars(module).values()

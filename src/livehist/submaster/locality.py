@@ -13,7 +13,7 @@ from livehist.control.parent import Child
 from livehist.model.chunks import Chunk
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
-from livehist.model.members import Member
+from livehist.model.members import Member, select_servers
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import hash_pairs
 from livehist.submaster.site_job import SiteJob
@@ -43,6 +43,10 @@ class Locality:
             del self.workers_by_root[root][worker.name]
             if not self.workers_by_root[root]:
                 del self.workers_by_root[root]
+
+    def list_servers(self, root: str) -> list[Member]:
+        workers = [worker.member for worker in self.workers_by_root.get(root, {}).values()]
+        return select_servers([*workers, self._submaster] if root in self._submaster.roots else workers)
 
     def compute_common_chunks(self, job: SiteJob) -> BitMap:
         """Return the chunks that every worker reads without another worker's help."""
@@ -128,8 +132,10 @@ class Locality:
                 assignment.servers[replica] = job.remote_servers[replica]
                 assignment.is_cross_site = True
                 return replica
-            if servers := self.workers_by_root.get(replica):
-                server = max(servers.values(), key=lambda item: item.last_received_at)
+            if servers := [
+                self.workers_by_root[replica][item.name] for item in self.list_servers(replica) if item.name
+            ]:
+                server = max(servers, key=lambda item: item.last_received_at)
                 assignment.servers[replica] = server.report.address
                 assignment.is_cross_site |= server.member.site != worker.member.site
                 return replica

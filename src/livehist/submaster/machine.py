@@ -276,11 +276,10 @@ class SubmasterMachine:
         return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
 
     def list_servers_by_root(self) -> dict[str, list[str]]:
-        """Return the file services of each storage root. The sub-master serves a root only if no worker does."""
-        return {root: [self._member.address] for root in self._member.roots} | {
-            root: [worker.report.address for worker in workers.values()]
-            for root, workers in self.packetizer.locality.workers_by_root.items()
-        }
+        """Return the file services of each storage root."""
+        locality = self.packetizer.locality
+        roots = dict.fromkeys([*self._member.roots, *locality.workers_by_root])
+        return {root: [server.address for server in locality.list_servers(root)] for root in roots}
 
     def _build_job_report(self, job_id: str, outbox: Outbox, now: float) -> JobReport:
         job_report = JobReport(

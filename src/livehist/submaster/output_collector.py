@@ -166,7 +166,9 @@ class OutputCollector(Parent[SiteJob]):
         )
 
     def _is_reachable(self, name: str, now: float) -> bool:
-        return self.children[name].is_responsive(now) and not self._peer_groups.is_excluded(name, now)
+        worker = self.children[name]
+        is_excluded = not worker.member.accepts_connections or self._peer_groups.is_excluded(name, now)
+        return worker.is_responsive(now) and not is_excluded
 
     def _request_delivery(self, flush: SiteFlush, name: str) -> None:
         job = flush.job

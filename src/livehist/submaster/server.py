@@ -29,6 +29,7 @@ from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
+from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.model.derived_messages import HandOverFiles, LocateRoots, RelayCall
 from livehist.model.files import Readers
 from livehist.model.members import Member
@@ -121,6 +122,10 @@ class SubmasterServer:
                 return await self._artifacts.answer_request(digests)
             case HandOverFiles() | LocateRoots() | RelayCall():
                 servers, leader_address = self._machine.list_servers_by_root(), self._machine.uplink.parent_address
+                if isinstance(request.message, RelayCall):  # A pool worker has no store, but its executors write files.
+                    name = request.message.root.removeprefix(DERIVED_ROOT_PREFIX)
+                    if worker := self._machine.packetizer.children.get(name):
+                        servers[request.message.root] = [worker.report.address]
                 return await handle_root_request(request.message, self._network, servers, leader_address)
             case DrainNode(name):
                 if (child := self._machine.packetizer.children.get(name)) is None:

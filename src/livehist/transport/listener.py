@@ -78,19 +78,23 @@ class Listener:
         self._streams_by_user: defaultdict[str, set[Stream]] = defaultdict(set)
         self._striped_payloads: dict[bytes, _StripedPayload] = {}
 
-    async def start(self, address: str) -> str:
-        """Listen at `address` and return it, with port 0 replaced by the assigned port."""
+    async def start(self, address: str | socket.socket) -> str:
+        """Listen at `address` and return it, with port 0 replaced by the assigned port. A socket listens already."""
+        self._socket = self._open_socket(address) if isinstance(address, str) else address
+        self._socket.setblocking(False)
+        self._start_accepting()
+        host, port = self._socket.getsockname()[:2]
+        return join_address(split_address(address)[0] if isinstance(address, str) else host, port)
+
+    def _open_socket(self, address: str) -> socket.socket:
         host, port = split_address(address)
         if self._credentials.server_context is None and not is_loopback(host):
             raise InvalidRequestError(f"{address} is not a loopback address, so listening on it requires TLS")
         try:
             family = socket.AF_INET6 if ":" in host else socket.AF_INET
-            self._socket = socket.create_server((host, port), family=family, backlog=4096)
+            return socket.create_server((host, port), family=family, backlog=4096)
         except OSError as error:
             raise LivehistError(f"cannot listen on {address}: {error}") from error
-        self._socket.setblocking(False)
-        self._start_accepting()
-        return join_address(host, self._socket.getsockname()[1])
 
     async def close(self) -> None:
         if self._socket.fileno() >= 0:

@@ -1,6 +1,7 @@
 """The `Network` of a node, over TCP."""
 
 import contextlib
+import socket
 from collections.abc import Callable, Mapping, Sequence
 
 from livehist.errors import LivehistError, ProtocolError
@@ -32,7 +33,7 @@ class TcpNetwork:
         self._caller = Caller(credentials, self._links)
         self._listeners: list[Listener] = []
 
-    async def listen(self, address: str, handler: Handler, gate: WorkerGate | None = None) -> str:
+    async def listen(self, address: str | socket.socket, handler: Handler, gate: WorkerGate | None = None) -> str:
         """Start serving `handler` in the background. Return `address`, with port 0 replaced by the assigned port."""
         listener = Listener(self._credentials, handler, gate or ClosedGate(), self._links)
         bound_address = await listener.start(address)

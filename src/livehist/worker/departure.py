@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.errors import LivehistError
@@ -17,6 +18,7 @@ FLUSH_FRACTION = 0.25  # Of the timeout. Chunks that still run then are abandone
 MAX_OUTAGE_SECONDS = 8.0  # Longer than a failover. After that, the whole cluster is taken to be stopping.
 POLL_SECONDS = 0.05
 HAND_OVER_POLL_SECONDS = 0.25
+IDLE_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,19 @@ async def leave_cluster(
             await run_all([*steps, _hand_over_files(name, server, store, network)] if store else steps)
     except TimeoutError:
         logger.warning("the drain has not ended within drain_timeout=%g s", timeout)
+
+
+async def call_when_idle(server: WorkerServer, timeout: float | None, callback: Callable[[], None]) -> None:
+    """Call `callback` once the worker has had no chunk for `timeout` seconds."""
+    busy_at = get_time()
+    while timeout is not None:
+        await asyncio.sleep(IDLE_POLL_SECONDS)
+        if server.has_worked_since(busy_at):
+            busy_at = get_time()
+        elif get_time() >= busy_at + timeout:
+            logger.info("no chunk has run for idle_timeout=%g s", timeout)
+            callback()
+            return
 
 
 async def _deliver_outputs(server: WorkerServer, run_deadline: float) -> None:

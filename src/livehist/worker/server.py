@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable
@@ -17,8 +18,10 @@ from livehist.control.relay import ArtifactCache, accept_profile
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
+from livehist.file_service.index_mirror import IndexMirror
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
+from livehist.model.derived import is_derived_root
 from livehist.model.files import Readers
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
@@ -66,6 +69,8 @@ class WorkerServer:
         column_cache_bytes: int = 0,
         identity_file: IdentityFile | None = None,
         forbids_ptrace: bool = False,
+        pool: str = "",
+        index_mirror: IndexMirror | None = None,
         readers_by_root: dict[str, Readers] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
@@ -77,13 +82,15 @@ class WorkerServer:
             address=address,
             incarnation=secrets.token_hex(8),
             slot_count=slot_count,
-            roots=tuple(file_service.root_names),
+            roots=tuple(root for root in file_service.root_names if not (pool and is_derived_root(root))),
             column_cache_bytes=column_cache_bytes,
             forbids_ptrace=forbids_ptrace,
             readers_by_root=readers_by_root or {},
+            pool=pool,
         )
         self._machine = WorkerMachine(member, submaster_addresses)
         self._name = name
+        self._index_mirror = index_mirror
         self._profile = profile
         self._identity_file = identity_file or IdentityFile()
         self._measure_cpu_slowdown = measure_cpu_slowdown
@@ -98,7 +105,7 @@ class WorkerServer:
         self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
         self._run_tasks: dict[Run, asyncio.Task[RunResult]] = {}
         self._unanswered_report: Report | None = None
-        self._ticked_at, self._started_at = 0.0, get_time()
+        self._ticked_at, self._started_at, self._last_run_ended_at = 0.0, get_time(), -math.inf
         metrics.SLOTS.set(slot_count)
 
     def get_parent_address(self) -> str:
@@ -107,6 +114,9 @@ class WorkerServer:
     def measure_detached_seconds(self) -> float:
         """Return for how long the worker has had no lease."""
         return max(0.0, get_time() - max(self._machine.uplink.lease_deadline, self._started_at))
+
+    def has_worked_since(self, time: float) -> bool:
+        return self._last_run_ended_at >= time or self._machine.has_chunks()
 
     def has_chunks(self) -> bool:
         return self._machine.has_chunks()
@@ -120,6 +130,7 @@ class WorkerServer:
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
+        self._started_at = get_time()
         self._tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         await self._tasks.supervise()
 
@@ -206,6 +217,8 @@ class WorkerServer:
     async def _execute_run(self, run: Run) -> RunResult:
         job = run.queue.spec
         try:
+            if self._index_mirror is not None:
+                await self._index_mirror.fetch_indexes(run.chunks)
             return await self._executors.execute_run(job, run.chunks, run.packet.assignment.servers, run.id)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
@@ -219,6 +232,7 @@ class WorkerServer:
 
     def _finish_run(self, run: Run, task: asyncio.Task[RunResult]) -> None:
         del self._run_tasks[run]
+        self._last_run_ended_at = get_time()
         result = RunResult() if task.cancelled() else task.result()
         self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None)
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
@@ -243,6 +257,8 @@ class WorkerServer:
         job, servers = command.queue.spec, command.packet.assignment.servers
         with isolate_job_errors(job.id, self._machine.fail_job), suppress(OSError):  # Includes `TimeoutError`.
             async with asyncio.timeout(PREFETCH_TIMEOUT_SECONDS):
+                if self._index_mirror is not None:
+                    await self._index_mirror.fetch_indexes(command.chunks)
                 await run_all(self._executors.prefetch_chunk(job, chunk, servers) for chunk in command.chunks)
         command.packet.is_ready = True
         self._execute_commands()

@@ -98,7 +98,7 @@ def test_package_index_of_a_site_overrides_that_of_the_cluster_for_its_workers(t
     topology = build_topology(2, 1, package_index=(url := "https://packages.example.org/simple"))
     topology.sites["site1"].package_index = "wheels"
     indexes = [config.package_index for config in TopologyPlanner(topology, tmp_path).build_configs("t" * 16, [])]
-    assert indexes == [url, url, url, None, None, url, str(tmp_path / "wheels")]
+    assert indexes == [url, url, url, *[url, str(tmp_path / "wheels")] * 2]
 
 
 def test_secrets_are_private_and_workers_get_only_their_own_key(tmp_path):

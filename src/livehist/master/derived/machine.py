@@ -309,7 +309,7 @@ class DerivedMachine:
         self._request_audit(query_id, now + RETRY_SECONDS)
 
     def finish_attempt(self, attempt: StartAttempt, result: PartsByTarget | str, now: float) -> None:
-        self._busy_counts[attempt.root] -= 1
+        self._busy_counts -= Counter([attempt.root])  # This also drops the workers that have left.
         attempt.publication.finish_attempt(attempt.task, attempt.root, result, now)
 
     def take_commands(self, now: float) -> list[Command]:

@@ -213,6 +213,7 @@ class DerivedManager:
 
     def _update_machine(self, now: float) -> None:
         self._machine.set_nodes(self._stores.list_nodes(), now)
+        self._machine.placement.pool_slots = self._stores.count_pool_slots()
         self._machine.set_references(self._references.find_references(self._machine.list_query_ids()), now)
 
     def _execute_commands(self) -> None:

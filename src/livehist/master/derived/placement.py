@@ -52,6 +52,7 @@ class CopyPlacement:
         self.nodes: Mapping[str, StoreNode] = {}
         self.draining_roots: frozenset[str] = frozenset()
         self.diversity = Diversity()
+        self.pool_slots: dict[str, int] = {}  # Of the workers that write files, but hold none.
         self._changed_at_by_root: dict[str, float] = {}
         self._workers_by_site: dict[str, list[str]] = {}  # These two have the same sites, and no draining root.
         self._others_by_site: dict[str, list[str]] = {}
@@ -71,7 +72,8 @@ class CopyPlacement:
 
     def count_slots(self) -> dict[str, int]:
         nodes = self.nodes.items()
-        return {root: node.slot_count for root, node in nodes if node.slot_count and root not in self.draining_roots}
+        slots = {root: node.slot_count for root, node in nodes if node.slot_count and root not in self.draining_roots}
+        return slots | self.pool_slots
 
     def get_change_time(self, root: str) -> float:
         """Return when `root` has last attached, restarted or left."""

@@ -12,7 +12,7 @@ from livehist.errors import UnavailableError
 from livehist.file_service.store_calls import call_store
 from livehist.master.derived.placement import StoreNode
 from livehist.model.codec import Buffer
-from livehist.model.derived import is_derived_root
+from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
 from livehist.model.derived_messages import CopyFile, DownloadBlock, ExecutorRequest, RelayCall, StoreRequest
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
@@ -38,6 +38,11 @@ class SiteStores:
                     nodes[root] = StoreNode(member.site, member.address, member.incarnation, member.slot_count)
         return nodes
 
+    def count_pool_slots(self) -> dict[str, int]:
+        """A pool worker is called by the name that its derived store would have."""
+        members = (member for site in self._sites.values() for member in site.capacity.members.values())
+        return {DERIVED_ROOT_PREFIX + item.name: item.slot_count for item in members if item.pool and item.slot_count}
+
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
         return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
 
@@ -57,7 +62,9 @@ class SiteStores:
         )
 
     def _get_site(self, root: str) -> Child:
-        if (site := self._find_site(root)) is None:
+        name = root.removeprefix(DERIVED_ROOT_PREFIX)
+        pool_sites = (site for site in self._sites.values() if name in site.capacity.members)
+        if (site := self._find_site(root) or next(pool_sites, None)) is None:
             raise UnavailableError(f"storage root {root} is unreachable")
         return site
 

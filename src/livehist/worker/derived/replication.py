@@ -2,17 +2,20 @@
 
 import contextlib
 import math
+import zlib
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from livehist.errors import LivehistError, UnavailableError
+from livehist.file_service.derived_store import DerivedStore
 from livehist.file_service.store_calls import StoreRefusalError, call_store
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile
 from livehist.model.files import FileRecord
 from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Network
+from livehist.transport.pool_workers import split_worker_address
 from livehist.worker.root_directory import RootDirectory
 
 MAX_ATTEMPT_COUNT = 4
@@ -41,7 +44,47 @@ class Replicator:
     async def replicate_file(self, file: FileRecord, user: str) -> FileRecord:
         """Return `file` with its further replicas, once they are durable. The leader adds one that has failed."""
         errors: list[str] = []
-        candidates = await self._list_candidates(file.replicas[0])
+        if not (roots := await self._add_copies(file, self._address, user, errors)):
+            raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
+        return replace(file, replicas=file.replicas + roots)
+
+    async def move_file(self, store: DerivedStore, file: FileRecord, user: str) -> FileRecord:
+        """Like `replicate_file` for a pool worker, whose own copy in `store` does not count and is then deleted.
+
+        One copy suffices where the cluster has only one store.
+        """
+        errors: list[str] = []
+        try:
+            candidates = await self._list_candidates(file.replicas[0], self._address, file.name)
+            if not split_worker_address(self._address)[1]:  # Only the sub-master can fetch the file.
+                candidates = [item for item in candidates if item[1] == self._directory.get_parent_address()]
+            for root, address in candidates[:MAX_ATTEMPT_COUNT]:
+                if await self._copy_file(CopyFile(file, self._address, user), root, address, errors):
+                    break
+            else:
+                raise UnavailableError(f"no node has stored a copy: {'; '.join(errors)}")
+        finally:
+            await store.delete_files([file.name])
+        errors.clear()
+        roots = await self._add_copies(file := replace(file, replicas=(root,)), address, user, errors)
+        if errors and not roots:
+            raise UnavailableError(f"no node has stored a second copy: {'; '.join(errors)}")
+        return replace(file, replicas=file.replicas + roots)
+
+    async def _copy_file(self, request: CopyFile, root: str, address: str, errors: list[str]) -> bool:
+        started_at = get_time()
+        try:
+            await call_store(self._network, address, request)
+        except LivehistError as error:
+            self._avoid_root(root, isinstance(error, StoreRefusalError), get_time() - started_at)
+            errors.append(str(error))
+            return False
+        self._avoidances_by_root.pop(root, None)
+        return True
+
+    async def _add_copies(self, file: FileRecord, source_address: str, user: str, errors: list[str]) -> tuple[str, ...]:
+        """Return the roots that have got a copy from the file's only replica, which `source_address` serves."""
+        candidates = await self._list_candidates(file.replicas[0], source_address)
         # While a sub-master is down, another one has nodes of two sites. Only the leader tells them apart.
         first_remote = await self._find_remote_candidate(file.replicas[0], set())
         candidates.sort(key=lambda item: (self._has_failed(item[0]), item[0] in self._remote_servers))
@@ -49,15 +92,7 @@ class Replicator:
 
         async def copy_file(root: str, address: str) -> bool:
             tried_roots.add(root)
-            started_at = get_time()
-            try:
-                await call_store(self._network, address, CopyFile(file, self._address, user))
-            except LivehistError as error:
-                self._avoid_root(root, isinstance(error, StoreRefusalError), get_time() - started_at)
-                errors.append(str(error))
-                return False
-            self._avoidances_by_root.pop(root, None)
-            return True
+            return await self._copy_file(CopyFile(file, source_address, user), root, address, errors)
 
         async def copy_within_site() -> str | None:
             for root, address in candidates[:MAX_ATTEMPT_COUNT]:
@@ -71,9 +106,7 @@ class Replicator:
                 candidate = await self._find_remote_candidate(file.replicas[0], tried_roots)
             return candidate[0] if candidate else None
 
-        if not (roots := tuple(filter(None, await run_all([copy_within_site(), copy_to_other_site()])))):
-            raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
-        return replace(file, replicas=file.replicas + roots)
+        return tuple(filter(None, await run_all([copy_within_site(), copy_to_other_site()])))
 
     def _avoid_root(self, root: str, is_refusal: bool, elapsed_seconds: float) -> None:
         if not self._has_failed(root):  # Concurrent copies fail together.
@@ -103,14 +136,18 @@ class Replicator:
         )
         return next(((root, self._remote_servers[root][0]) for root in roots), None)
 
-    async def _list_candidates(self, own_root: str) -> list[tuple[str, str]]:
-        """Prefer another host, then a worker, then the next name in a ring, which spreads the copies evenly."""
-        own_host, parent_address = self._address.rpartition(":")[0], self._directory.get_parent_address()
+    async def _list_candidates(self, own_root: str, own_address: str, file_name: str = "") -> list[tuple[str, str]]:
+        """Prefer another host, then a worker, then the next name in a ring, which spreads the copies evenly.
 
-        def build_sort_key(candidate: tuple[str, str]) -> tuple[bool, bool, bool, bool, str]:
+        A pool worker has no position in that ring, so its `file_name` decides.
+        """
+        own_host, parent_address = own_address.rpartition(":")[0], self._directory.get_parent_address()
+
+        def build_sort_key(candidate: tuple[str, str]) -> tuple[bool, bool, bool, int, str]:
             root, address = candidate
-            has_failed = self._has_failed(root)
-            return has_failed, address.rpartition(":")[0] == own_host, address == parent_address, root < own_root, root
+            position = zlib.crc32((root + file_name).encode()) if file_name else root < own_root
+            shares_host = address.rpartition(":")[0] == own_host
+            return self._has_failed(root), shares_host, address == parent_address, position, root
 
         servers_by_root = await self._directory.locate_roots()
         roots = filter(is_derived_root, servers_by_root.keys() - {own_root})
