@@ -116,6 +116,7 @@ def run_analysis(
     on_error: Annotated[
         Literal["fail", "skip"], Option(help="With skip, a chunk that raises an exception is listed as missing.")
     ] = "fail",
+    reuse: Annotated[bool, Option("--reuse", help="Start from your earlier results for the same code.")] = False,
     name: Annotated[str | None, Option(help="The query's name in lists. Default: the file's name.")] = None,
     detach: Annotated[bool, Option("--detach", help="Print the query's ID and exit at once.")] = False,
     plot_key: options.PlotKey = None,
@@ -146,6 +147,7 @@ def run_analysis(
         output_directory=output_directory,
         empty_files=empty_files,
         on_error=on_error,
+        reuse=reuse,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),
         **omit_unset(unavailable_timeout=unavailable_timeout, chunk_timeout=chunk_timeout),
     )

@@ -78,7 +78,7 @@ def _encode_patterns(patterns: Iterable[FilePattern]) -> bytes:
 
 def _build_options(options: Mapping[str, Any]) -> QueryOptions:
     versions = {"plan_version": PLAN_VERSION, "split_version": 0 if "chunk_size" in options else SPLIT_VERSION}
-    names = [name for name in QueryOptions.__struct_fields__ if name not in versions]
+    names = [name for name in QueryOptions.__struct_fields__ if name not in (*versions, "has_dataset_totals")]
     for name in options:
         if name not in names:
             suggestions = difflib.get_close_matches(name, names) or names
@@ -300,6 +300,7 @@ class Client:
         # Imported here because clients that only inspect the cluster should start quickly.
         from livehist.environment.profile import get_profile
         from livehist.shipping.bundle import build_bundle
+        from livehist.shipping.code_key import compute_code_key
 
         list_names = functools.cache(lambda: {info.name for info in self._fetch_datasets(has_metadata=False)})
         metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
@@ -308,6 +309,7 @@ class Client:
         name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
         request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
         request.source, request.submitter = describe_source(analysis, code), identify_submitter()
+        request.code_key = compute_code_key(code, artifacts)
         request.requirements = load_requirements(requirements)
         request.friends = parse_friend_names(friends)
         attached = _select_inline_artifacts(artifacts)

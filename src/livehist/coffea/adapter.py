@@ -36,20 +36,24 @@ class FilesetEntry:
     """One data set as the fileset has it: the cluster knows its files under logical names."""
 
     __livehist_shared__ = True
+    _prefix = ""
 
     def __init__(self, name: str, path_by_name: Mapping[str, str], metadata: Mapping[str, Any]) -> None:
         if reserved_keys := RESERVED_METADATA_KEYS.intersection(metadata):
             raise InvalidRequestError(f"the metadata of data set {name!r} has reserved keys: {sorted(reserved_keys)}")
         self.name = name
         self._metadata = dict(metadata)
-        self._path_by_name = dict(path_by_name)
+        prefixes = {path.removesuffix(key) if path.endswith(key) else None for key, path in path_by_name.items()}
+        # With a common prefix, further files leave the analysis unchanged, and its earlier results reusable.
+        prefix = prefixes.pop() if len(prefixes) == 1 else None
+        self._prefix, self._path_by_name = prefix or "", dict(path_by_name) if prefix is None else {}
 
     def find_path(self, logical_name: str) -> str:
         # The analysis of an older stored query has only the paths. Resuming it must give the same names as before.
         if (paths_by_base_name := vars(self).get("_paths_by_base_name")) is not None:
             paths = paths_by_base_name.get(posixpath.basename(logical_name), [])
             return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
-        return self._path_by_name.get(logical_name, logical_name)
+        return self._path_by_name.get(logical_name, self._prefix + logical_name)
 
     def build_metadata(self, logical_name: str) -> dict[str, Any]:
         return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": self.find_path(logical_name)}

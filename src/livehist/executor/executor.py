@@ -161,7 +161,10 @@ class Executor:
         self._profiler.start_run()
         if spec.job.console != "none":
             sys.stdin = ConsoleInput(self._read_channel)
-        total, report = RunSum(spec.job.metadata_by_dataset), RunReport([], Usage())
+        total, report = (
+            RunSum(spec.job.metadata_by_dataset, spec.job.options.has_dataset_totals),
+            RunReport([], Usage()),
+        )
         self._sources = RunSources(spec, self._read_channel, self._status)
         self._reader.start_run(spec.hints)
         self._prefetched_position = 0
@@ -268,7 +271,7 @@ class Executor:
                     if part == chunk:
                         total.add_chunk(chunk, value)
                     else:
-                        part_sum = append_part(part_sum, part, value, spec.job.metadata_by_dataset)
+                        part_sum = append_part(part_sum, part, value, spec.job)
                 del value
         except Exception as error:
             if last_part == chunk or isinstance(error, MemoryError):

@@ -8,22 +8,26 @@ from pyroaring import BitMap
 
 from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
+from livehist.model.queries import Job
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.chunk_moments import build_chunk_moments
+from livehist.outputs.dataset_totals import format_dataset_key
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.nodes.parts import assign_part_index
 from livehist.outputs.partial import Partial
 
 
 class RunSum:
-    def __init__(self, datasets: Collection[str]) -> None:
+    def __init__(self, datasets: Collection[str], has_dataset_totals: bool = False) -> None:
+        self._has_dataset_totals = has_dataset_totals
         self._datasets = datasets  # All those of the query.
         self.coverage = BitMap()
         self._outputs, self._moments = OutputAccumulator(), OutputAccumulator()
         self._splits: Splits = {}
 
     def add_chunk(self, chunk: Chunk, value: Any) -> None:
-        self._outputs.add_user(value, chunk.rank)
+        total = {format_dataset_key(chunk.dataset): value} if self._has_dataset_totals else value
+        self._outputs.add_user(total, chunk.rank)
         self.coverage.add(chunk.index)
         if moments := build_chunk_moments(value, chunk, self._datasets):
             with suppress(OutputError):  # As in `Partial.merge_contents`.
@@ -44,9 +48,9 @@ class RunSum:
         return Partial(self.coverage, outputs, self._splits, self._moments.finish_outputs())
 
 
-def append_part(total: Partial | None, part: Chunk, value: Any, datasets: Collection[str]) -> Partial:
+def append_part(total: Partial | None, part: Chunk, value: Any, job: Job) -> Partial:
     """Return the sum of `value` and `total`, which has the chunk's parts before `part`, if any."""
-    (part_sum := RunSum(datasets)).add_chunk(part, value)
+    (part_sum := RunSum(job.metadata_by_dataset, job.options.has_dataset_totals)).add_chunk(part, value)
     if total is None:
         return part_sum.finish_partial(0)
     entries = total.splits[part.index] = (*total.splits.get(part.index, ()), part.start)

@@ -165,6 +165,7 @@ class Submit(Mutation):
     boundaries_digest: str | None = None
     skipped_files: list[str] = []
     submitter: Submitter = Submitter()
+    code_key: bytes = b""  # From `compute_code_key`.
 
 
 class MissingArtifacts(Message):

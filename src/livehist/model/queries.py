@@ -70,6 +70,8 @@ class QueryOptions(Struct, frozen=True):
     output_directory: str | None = None
     empty_files: bool = False
     on_error: Literal["fail", "skip"] = "fail"
+    reuse: bool = False
+    has_dataset_totals: bool = False  # The leader sets it; see `outputs.dataset_totals`.
     plan_version: int = 1  # Clients send `PLAN_VERSION`. The default applies to stored queries that lack the field.
     split_version: int = 0  # Clients send `SPLIT_VERSION`, unless the user has chosen `chunk_size`.
 
@@ -205,6 +207,7 @@ class QueryInfo(Struct, frozen=True):
     requirements: Lock = ()
     skipped_files: list[str] = []  # Why each input was left out before the submission, as by `skipbadfiles`.
     submitter: Submitter = Submitter()
+    reused_event_count: int = 0  # The part of `event_count` that earlier queries have computed.
 
     @property
     def sort_key(self) -> tuple[float, str]:

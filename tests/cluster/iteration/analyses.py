@@ -60,3 +60,7 @@ def spend_time(events):
 
 def count_jets(events):
     return len(events.Jet_pt)
+
+
+def return_type_by_file(events):
+    return {"x": [1] if events.seed[0] else 1}

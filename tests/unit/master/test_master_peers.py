@@ -135,7 +135,7 @@ async def test_request_for_the_final_view_is_not_answered_with_that_of_a_resumed
         reply = asyncio.create_task(ViewPublisher().get_view(query, GetView("id", wait_seconds=1.0, final_only=True)))
         await asyncio.sleep(0.1)
         query.state = replace(query.state, info=replace(info, status=Status.QUEUED, sequence=1))
-        query.total = Total(Partial(), 0, {}, {})
+        query.total = Total(partial := Partial(), partial, 0, {}, {})
     assert (await reply).message == Done()
 
 

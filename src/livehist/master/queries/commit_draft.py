@@ -66,7 +66,7 @@ class DraftBuilder:
                 blob = await results.encode(query_id, self.batches[0])
             else:
                 blob = await results.encode(query_id, handle if is_checkpoint else delta)
-            total = await Total.from_handle(results, query_id, handle)
+            total = await Total.from_handle(results, query_id, handle, previous.has_dataset_totals)
         return CommitDraft(total, blob.content, is_checkpoint, self._event_count_by_site)
 
     async def _take_sum(self) -> tuple[PartialHandle, int]:

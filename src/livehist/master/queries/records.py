@@ -44,6 +44,7 @@ class QueryDefinition(Struct, frozen=True):
     code: Code
     blobs_by_digest: dict[str, str]
     profile: dict[str, str]
+    reuse_key: bytes = b""  # From `compute_reuse_key`. Empty if the result must not be reused.
 
 
 class QueryState(Struct, frozen=True):

@@ -21,6 +21,7 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.status import can_change
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
+from livehist.master.reuse.seeding import ResultReuse
 from livehist.master.term_log import TermLog
 from livehist.model.client_messages import Submit
 from livehist.model.message import Message
@@ -85,10 +86,14 @@ class QueryRunner:
         self._commit_queue = CommitQueue()
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._plan_lock = asyncio.Lock()
+        self._reuse = ResultReuse(table, self.retain_result)
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
         """The job runs while the submission is being saved. Only its commits have to wait for that."""
-        async with self._table.open_submission(request, artifacts, user) as submission:
+        async with (
+            self._table.open_submission(request, artifacts, user) as submission,
+            self._reuse.seed_query(submission.query),
+        ):
             if self.admission.can_admit(submission.query):
                 await self._start_submission(submission, commit)
             else:

@@ -183,7 +183,7 @@ class StoredQuery:
 
     @property
     def has_total(self) -> bool:
-        return self.total is not None and not is_lost(self.total.handle)
+        return self.total is not None and not (is_lost(self.total.handle) or is_lost(self.total.shown))
 
     async def load_total(self) -> Total:
         if self.total is None or not self.has_total:
@@ -195,7 +195,9 @@ class StoredQuery:
                 handle = await self.results.merge(self.id, [handle, partial]) if handle.coverage else partial
             if handle.coverage != self.state.coverage:
                 raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
-            self.total = await Total.from_handle(self.results, self.id, handle)
+            self.total = await Total.from_handle(
+                self.results, self.id, handle, self.state.info.options.has_dataset_totals
+            )
             self.heap_bytes = self.total.heap_bytes
         return self.total
 

@@ -36,6 +36,7 @@ from livehist.master.queries.records import (
 from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.master.queries.user_queries import UserQueries
+from livehist.master.reuse.keys import ReuseIndex, compute_reuse_key
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit, UserUsage
 from livehist.model.codec import Buffer, encode
@@ -69,11 +70,12 @@ class QueryTable:
         self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
         self.archive = QueryArchive(storage, self._queries_by_user)
         self.plans = plans
+        self.reuse_index = ReuseIndex()
         self.inputs = InputResolver(catalog, storage.blobs)
         self._archive_lock = asyncio.Lock()
         self._storage = storage
         self._store = storage.store
-        self._blobs = storage.blobs
+        self.blobs = storage.blobs
         self._user_quota_bytes = user_quota_bytes
         self._catalog = catalog
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
@@ -149,7 +151,7 @@ class QueryTable:
         used_bytes = self._queries_by_user[user].blob_byte_count + self._queries_by_user[user].borrowed_byte_count
         used_bytes += sum(usage.byte_count for usage in self.archive.list_usages(user))
         used_bytes += self._catalog.count_blob_bytes(user)
-        available_bytes = self._blobs.available_bytes
+        available_bytes = self.blobs.available_bytes
         if not is_within_share(used_bytes + added_bytes, available_bytes - added_bytes):
             raise DiskFullError(
                 f"the masters' disks have no space for {added_bytes:,} more bytes of user {user!r}, who stores "
@@ -197,7 +199,7 @@ class QueryTable:
 
     async def _check_blob(self, blob: str) -> None:
         try:
-            await self._blobs.get(blob)
+            await self.blobs.get(blob)
             self._is_readable_by_blob[blob] = True
         except UnavailableError:
             self._is_readable_by_blob[blob] = False
@@ -209,7 +211,7 @@ class QueryTable:
         if (blob := self._find_artifact_blob(digest) or next(self._iter_artifact_blobs(digest), None)) is None:
             raise NotFoundError(f"no recent query has artifact {digest}")
         try:
-            return await self._blobs.get(blob)
+            return await self.blobs.get(blob)
         except UnavailableError:
             self._is_readable_by_blob[blob] = False
             raise
@@ -348,6 +350,7 @@ class QueryTable:
         self.queries[query.id] = query
         query.on_change = self._queries_by_user[query.user].update_query
         query.on_change(query)
+        self.reuse_index.add_query(query.definition.reuse_key, query.id)
         for digest in query.definition.blobs_by_digest:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 
@@ -367,7 +370,8 @@ class QueryTable:
         plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         datasets = [replace(item, metadata={}) for item in datasets]
-        definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile)
+        key = compute_reuse_key(user, request.code_key, request.code, request.options, request.profile)
+        definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile, key)
         if (byte_count := len(encode(definition))) > MAX_DEFINITION_BYTES:
             raise InvalidRequestError(
                 f"the query's {len(datasets)} data sets take {byte_count:,} bytes with their metadata; "
@@ -397,8 +401,8 @@ class QueryTable:
         # Concurrent submissions often have modules in common.
         async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
             if (blob := self._find_artifact_blob(digest)) is None:
-                blob = await self._blobs.put(query.id, [artifact])
-                self._blobs.release(blob)
+                blob = await self.blobs.put(query.id, [artifact])
+                self.blobs.release(blob)
                 self._is_readable_by_blob[blob] = True
             query.definition.blobs_by_digest[digest] = blob
 

@@ -53,7 +53,7 @@ class ViewPublisher:
             return Reply()
         total, header = view
         if request.describe_outputs and isinstance(header, ViewHeader):
-            header.description = await query.results.read(query.id, describe_outputs, total.handle)
+            header.description = await query.results.read(query.id, describe_outputs, total.shown)
         content = await self._get_content(query, total, request.selections)
 
         def delay_next_commit(_: object = None) -> None:
@@ -72,7 +72,7 @@ class ViewPublisher:
         key = (query.id, selections)
         async with self._build_locks.setdefault(key, asyncio.Lock()):
             if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
-                _, content = await query.results.read_content(query.id, encode_view, total.handle, selections)
+                _, content = await query.results.read_content(query.id, encode_view, total.shown, selections)
                 view = self._latest[key] = _CachedView(total.coverage, content)
         return view.content
 

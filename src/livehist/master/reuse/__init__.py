@@ -1,0 +1,1 @@
+"""Starts a query from its user's earlier results. See journal/result-reuse.md."""

@@ -1,0 +1,177 @@
+"""Gives a submitted query, as its first saved outputs, the earlier totals whose chunks it would repeat exactly."""
+
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from livehist.errors import LivehistError, NotFoundError
+from livehist.master.queries.records import QueryState
+from livehist.master.queries.stored_query import StoredQuery
+from livehist.master.queries.table import QueryTable
+from livehist.master.queries.total import Total
+from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError, select_dataset
+from livehist.master.reuse.translation import Extract, translate_totals
+from livehist.model.chunks import ChunkPlan
+from livehist.model.codec import count_bytes, encode
+from livehist.model.queries import Status
+from livehist.outputs.dataset_totals import MAX_DATASET_COUNT
+from livehist.tasks import run_gil_bound
+
+MAX_NOTE_COUNT = 10
+
+
+class _Candidate(NamedTuple):
+    source: StoredQuery
+    state: QueryState  # That of `source` from which `extract` was derived.
+    extract: Extract
+    event_count: int
+
+
+class _Selection:
+    """Keeps the largest earlier total of each data set, and under the key None the largest one of several."""
+
+    def __init__(self, query: StoredQuery, plan: ChunkPlan) -> None:
+        self.notes: dict[str | None, str] = {}  # Why the newest total under each key does not fit.
+        self._query = query
+        self._matcher = ChunkMatcher(plan)
+        self._best: dict[str | None, _Candidate] = {}
+
+    def add_source(self, source: StoredQuery, state: QueryState, old_plan: ChunkPlan) -> None:
+        coverage, names = state.coverage, list(source.definition.metadata_by_dataset)
+        is_keyed = state.info.options.has_dataset_totals
+        chunks_by_dataset = {name: chunks for name in names if (chunks := select_dataset(old_plan, coverage, name))}
+        is_separable = is_keyed or len(chunks_by_dataset) == 1
+        for dataset, chunks in chunks_by_dataset.items() if is_separable else [(None, coverage)]:
+            event_count = old_plan.count_events(chunks)
+            if dataset in self._best and event_count <= self._best[dataset].event_count:
+                continue
+            try:
+                for name in chunks_by_dataset if dataset is None else [dataset]:
+                    self._check_metadata(source, name)
+                extract = Extract(0, dataset, is_keyed, chunks, self._matcher.match_chunks(old_plan, chunks))
+                self._best[dataset] = _Candidate(source, state, extract, event_count)
+            except ChunkMismatchError as error:
+                subject = f"query {source.id}" if dataset is None else f"data set {dataset!r} of query {source.id}"
+                self.notes.setdefault(dataset, f"not reused: {subject}: {error}")
+
+    def list_candidates(self) -> list[_Candidate]:
+        separate = [item for dataset, item in self._best.items() if dataset is not None]
+        combined = self._best.get(None)
+        return [combined] if combined and combined.event_count > _count_events(separate) else separate
+
+    def _check_metadata(self, source: StoredQuery, dataset: str) -> None:
+        if (metadata := self._query.definition.metadata_by_dataset.get(dataset)) is None:
+            raise ChunkMismatchError(f"this query lacks data set {dataset!r}")
+        if encode(metadata) != encode(source.definition.metadata_by_dataset[dataset]):  # 1 differs from 1.0 and True.
+            raise ChunkMismatchError(f"the metadata of {dataset!r} has changed")
+
+
+def _count_events(candidates: list[_Candidate]) -> int:
+    return sum(item.event_count for item in candidates)
+
+
+def _has_equal_moments(query: StoredQuery, candidates: list[_Candidate]) -> bool:
+    """Return whether the candidates are a whole total that has the moments which `query` would give their chunks."""
+    source = candidates[0].source
+    return (
+        all(item.source is source for item in candidates)
+        and _count_events(candidates) == candidates[0].state.info.event_count
+        and source.definition.metadata_by_dataset.keys() == query.definition.metadata_by_dataset.keys()
+        and all(item.extract.chunk_map is None or item.extract.chunk_map.has_equal_moments for item in candidates)
+    )
+
+
+def _set_info(query: StoredQuery, **changes: object) -> None:
+    query.state = replace(query.state, info=replace(query.state.info, **changes))
+
+
+class ResultReuse:
+    """`retain_result` is told of each earlier query whose total has been loaded."""
+
+    def __init__(self, table: QueryTable, retain_result: Callable[[StoredQuery], None]) -> None:
+        self._table = table
+        self._retain_result = retain_result
+
+    @contextlib.asynccontextmanager
+    async def seed_query(self, query: StoredQuery) -> AsyncIterator[None]:
+        """`query` is not saved yet, and must be saved inside the context. Any obstacle makes it compute everything."""
+        with contextlib.ExitStack() as resources:
+            if (options := query.state.info.options).reuse:
+                is_keyed = 1 < len(query.definition.datasets) <= MAX_DATASET_COUNT
+                _set_info(query, options=replace(options, has_dataset_totals=is_keyed))
+                try:
+                    await self._seed_query(query, resources)
+                except LivehistError as error:
+                    query.record_event(f"not reused: {error!s:.300}")
+            yield
+
+    async def _seed_query(self, query: StoredQuery, resources: contextlib.ExitStack) -> None:
+        plan = await self._table.load_plan(query.plan_key)
+        selection, has_source = _Selection(query, plan), False
+        async for source in self._iter_sources(query):
+            has_source, state = True, source.state
+            await run_gil_bound(selection.add_source, source, state, await self._table.load_plan(source.plan_key))
+            if _count_events(selection.list_candidates()) == plan.total_event_count:
+                break
+        candidates = selection.list_candidates()
+        if _count_events(candidates) < plan.total_event_count:
+            for note in list(selection.notes.values())[:MAX_NOTE_COUNT]:
+                query.record_event(note)
+        if not has_source:
+            query.record_event("not reused: no ended query has the same code, shipped files, variables and options")
+        if candidates:
+            await self._copy_totals(query, plan, candidates, resources)
+
+    async def _iter_sources(self, query: StoredQuery) -> AsyncIterator[StoredQuery]:
+        for query_id in self._table.reuse_index.list_query_ids(query.definition.reuse_key):
+            try:
+                source = await self._table.get_query(query_id, query.user)
+            except NotFoundError:
+                continue
+            has_result = source.status.is_final and source.status is not Status.CANCELLED and source.state.coverage
+            if has_result and source.definition.reuse_key == query.definition.reuse_key:  # `resume` may replace code.
+                yield source
+
+    async def _load_total(self, source: StoredQuery, state: QueryState) -> Total:
+        async with source.lock:
+            if source.state.info.sequence != state.info.sequence:
+                raise LivehistError(f"query {source.id} has been resumed or cancelled meanwhile")
+            total = await source.load_total()
+        self._retain_result(source)
+        if total.derived:
+            raise LivehistError(f"query {source.id} has written derived data")
+        return total
+
+    async def _copy_totals(
+        self, query: StoredQuery, plan: ChunkPlan, candidates: list[_Candidate], resources: contextlib.ExitStack
+    ) -> None:
+        keeps_moments = _has_equal_moments(query, candidates)
+        is_unmeasured = not keeps_moments and any(
+            item.extract.dataset is None or item.event_count < plan.dataset_sizes[item.extract.dataset]
+            for item in candidates
+        )
+        if is_unmeasured and plan.total_event_count < sum(plan.dataset_sizes.values()):
+            raise LivehistError("the errors of this query's scaled outputs need other chunks than the earlier query's")
+        states = {item.source: item.state for item in candidates}
+        handles = [(await self._load_total(source, state)).handle for source, state in states.items()]
+        extracts = [item.extract._replace(source_index=list(states).index(item.source)) for item in candidates]
+        options = query.state.info.options
+        is_keyed = options.has_dataset_totals and extracts[0].dataset is not None
+        results = query.results
+        handle = await results.compute(
+            query.id, translate_totals, handles, extracts, is_keyed, keeps_moments, is_unmeasured
+        )
+        total = await Total.from_handle(results, query.id, handle, is_keyed)
+        content = (await results.encode(query.id, handle)).content
+        self._table.check_disk_share(query.user, count_bytes(content))
+        resources.callback(self._table.blobs.release, blob := await self._table.blobs.put(query.id, content))
+        event_count = plan.count_events(total.coverage)
+        query.state = replace(query.state, coverage=total.coverage, blobs=[blob])
+        query.total, query.heap_bytes = total, total.heap_bytes
+        options = replace(options, has_dataset_totals=is_keyed)
+        _set_info(query, options=options, event_count=event_count, reused_event_count=event_count)
+        for source in states:
+            count = _count_events([item for item in candidates if item.source is source])
+            query.record_event(f"reused {count:,} events of query {source.id}")

@@ -1,0 +1,59 @@
+"""Builds a query's first total from earlier ones. This runs wherever the `ResultStore` has those."""
+
+from typing import NamedTuple
+
+from pyroaring import BitMap
+
+from livehist.master.reuse.matching import ChunkMap
+from livehist.model.client_messages import OutputSelection
+from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY
+from livehist.outputs.dataset_totals import format_dataset_key, index_totals, wrap_total
+from livehist.outputs.nodes.ranks import map_ranks
+from livehist.outputs.partial import Partial
+from livehist.outputs.tree import Outputs
+
+
+class Extract(NamedTuple):
+    """The `chunks` of an earlier total, which has their sum under the key of `dataset` if it `is_keyed`.
+
+    Without a `dataset`, they are the whole total of several data sets.
+    """
+
+    source_index: int
+    dataset: str | None
+    is_keyed: bool
+    chunks: BitMap
+    chunk_map: ChunkMap | None
+
+
+def _translate_outputs(outputs: Outputs, chunk_map: ChunkMap | None) -> Outputs:
+    if outputs.root is None or chunk_map is None or not chunk_map.ranks.offsets.any():
+        return outputs
+    return Outputs(map_ranks(outputs.root, chunk_map.ranks))
+
+
+def translate_totals(
+    sources: list[Partial], extracts: list[Extract], has_dataset_totals: bool, keeps_moments: bool, is_unmeasured: bool
+) -> Partial:
+    """`keeps_moments` requires a single source. With `is_unmeasured`, views of the result are not scaled."""
+    total, totals_by_source = Partial(), dict[int, dict[str, Outputs]]()
+    for source_index, dataset, is_keyed, chunks, chunk_map in extracts:
+        source = sources[source_index]
+        outputs = source.outputs
+        if dataset is not None and is_keyed:
+            if source_index not in totals_by_source:
+                totals_by_source[source_index] = {key: Outputs(node) for key, node in index_totals(outputs).items()}
+            outputs = totals_by_source[source_index][format_dataset_key(dataset)]
+        outputs = _translate_outputs(outputs, chunk_map)
+        if dataset is not None and has_dataset_totals and outputs.root is not None:
+            outputs = wrap_total(dataset, outputs.root)
+        new_indexes = dict(zip(chunks, chunk_map.map_indexes(chunks) if chunk_map else chunks, strict=True))
+        splits = {new_indexes[index]: entries for index, entries in source.splits.items() if index in chunks}
+        total.merge(Partial(BitMap(new_indexes.values()), outputs, splits))
+    for source in sources:  # The ranks of moments only order their categories, which are matched by label.
+        total.moments.merge(
+            source.moments if keeps_moments else source.moments.select([OutputSelection((MIXED_PATHS_KEY,))])
+        )
+    if is_unmeasured:
+        total.moments.add_user({UNMEASURED_PATHS_KEY: {()}}, 0)
+    return total

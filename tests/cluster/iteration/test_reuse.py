@@ -1,0 +1,169 @@
+"""`reuse=True` equals a full run bit for bit, and processes only what earlier results lack."""
+
+import functools
+import random
+import runpy
+import sys
+
+import pytest
+from coffea.nanoevents import BaseSchema
+
+import livehist
+from livehist.coffea import Runner
+from tests.cluster.iteration import analyses
+from tests.cluster.iteration.files import write_events
+from tests.cluster.iteration.output_checks import build_outputs, describe_bits
+
+
+def count_new_events(view):
+    return view.event_count - view.info.reused_event_count
+
+
+def list_notes(client, view):
+    return "\n".join(text for _, text in client.get_query(view.info.id).get_timeline() if "reused" in text)
+
+
+def test_rerun_runs_no_chunk_and_outlives_its_source_and_a_restart(cluster, client):
+    first = client.submit(analyses.fill_histogram, "dy")
+    expected = first.result()
+    second = client.submit(analyses.fill_histogram, "dy", reuse=True)
+    first.delete()
+    cluster.restart_node(next(node.name for node in cluster.nodes if node.role == "master"))
+    for view in (second.result(), client.submit(analyses.fill_histogram, "dy", reuse=True).result()):
+        assert (describe_bits(view.outputs), view.coverage) == (describe_bits(expected.outputs), expected.coverage)
+        assert (view.info.reused_event_count, view.info.usage.chunk_count) == (4000, 0)
+    assert list_notes(client, view) == f"reused 4,000 events of query {second.id}"
+    assert not client.submit(analyses.fill_histogram, "dy").result().info.reused_event_count
+    assert not cluster.connect("bob").submit(analyses.fill_histogram, "dy", reuse=True).result().info.reused_event_count
+
+
+def test_only_new_files_and_changed_data_sets_are_processed(client, root):
+    def run_query(factor):
+        for name in ("a", "b"):
+            client.register_dataset(name, f"{name}/*.root")
+        return client.submit(analysis, {"a": {}, "b": {"factor": factor}}, reuse=True).result()
+
+    analysis = functools.partial(build_outputs, 1)
+    for seed, name in enumerate(["a/5", "a/6", "b/5", "b/6"]):
+        write_events(root / f"{name}.root", seed)
+    assert "no ended query has the same code" in list_notes(client, run_query(1))
+    write_events(root / "a/0.root", seed=10, event_count=70)
+    assert count_new_events(run_query(1)) == 70
+    assert count_new_events(view := run_query(1.0)) == 2000
+    assert "the metadata of 'b' has changed" in list_notes(client, view)
+    write_events(root / "b/6.root", seed=11)
+    assert count_new_events(view := run_query(1.0)) == 2000
+    assert "of b/6.root, which have changed" in list_notes(client, view)
+
+
+def test_rest_of_a_stopped_query_is_processed(client):
+    stopped = client.submit(analyses.spend_time, "dy", chunk_size=100)
+    next(stopped.iter_views())
+    event_count = stopped.stop().event_count
+    view = client.submit(analyses.spend_time, "dy", chunk_size=100, reuse=True).result()
+    assert (view.outputs, view.info.reused_event_count) == (4000, event_count)
+
+
+def test_repeated_sample_has_the_same_estimates(client):
+    first, second = (client.submit(analyses.fill_histogram, "dy", sample=0.3, reuse=True).result() for _ in range(2))
+    assert (count_new_events(first), count_new_events(second)) == (1200, 0)
+    assert describe_bits(first.scaled_outputs) == describe_bits(second.scaled_outputs)
+
+
+def test_derived_data_is_written_again(client):
+    views = [client.submit(analyses.write_friend, "dy", reuse=True).result() for _ in range(2)]
+    assert "has written derived data" in list_notes(client, views[1])
+    assert [info.origin.query_id for info in client.list_datasets() if info.origin] == [views[1].info.id]
+
+
+def test_data_sets_that_cannot_be_added_fail_the_query(client):
+    datasets = {"first": ["dy/0.root"], "second": ["dy/1.root"]}
+    with pytest.raises(livehist.QueryFailedError, match=r"output\['x'\]: the type differs"):
+        client.submit(analyses.return_type_by_file, datasets, reuse=True).result()
+
+
+def test_runner_processes_only_added_files(client, root):
+    runner = Runner(client, BaseSchema, reuse=True)
+    for file_count, expected_count in ((3, 3000), (4, 1000)):
+        fileset = {"dy": [str(root / f"dy/{index}.root") for index in range(file_count)]}
+        view = runner.submit(fileset, analyses.fill_histogram, treename="Events").result()
+        assert (view.outputs["count"], count_new_events(view)) == (1000 * file_count, expected_count)
+
+
+SCRIPT = """
+import os
+import reused_helper
+
+def process(events):
+    with open("factor.txt") as file:
+        return len(events) * (int(file.read()) + reused_helper.OFFSET + int(os.environ["SHIFT"]))
+"""
+
+
+def test_each_input_of_the_code_is_in_the_key_and_other_files_are_not(client, tmp_path, monkeypatch):
+    def run_script(shift="0"):
+        sys.modules.pop("reused_helper", None)
+        process = runpy.run_path("script.py")["process"]
+        view = client.submit(process, "dy", files="factor.txt", environment={"SHIFT": shift}, reuse=True).result()
+        return view.outputs, count_new_events(view)
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path)
+    for name, text in {"script.py": SCRIPT, "factor.txt": "1", "reused_helper.py": "OFFSET = 0"}.items():
+        (tmp_path / name).write_text(text)
+    assert run_script() == (4000, 4000)
+    (tmp_path / "result.png").touch()
+    assert run_script() == (4000, 0)
+    assert run_script(shift="1") == (8000, 4000)
+    (tmp_path / "factor.txt").write_text("3")
+    assert run_script() == (12000, 4000)
+    (tmp_path / "reused_helper.py").write_text("OFFSET = 10")
+    assert run_script() == (52000, 4000)
+    (tmp_path / "script.py").write_text(SCRIPT.replace("len(events) *", "os.path.exists(str(7) + '.json') +"))
+    assert run_script() == (52, 4000)
+    (tmp_path / "7.json").touch()
+    with pytest.raises(livehist.QueryFailedError, match=r"7\.json"):
+        run_script()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_edits_file_changes_and_faults_equal_full_runs(cluster, root, seed):
+    generator, client, reference = random.Random(seed), cluster.connect(f"user{seed}"), cluster.connect("reference")
+    metadata = {f"random{seed}_{index}": {} for index in range(3)}
+    scale, options, reused_count = 1, {"chunk_size": 40}, 0
+
+    def write_file(dataset, index):
+        write_events(root / f"{dataset}/{index}.root", generator.randrange(1000), generator.choice([30, 100]))
+        client.register_dataset(dataset, f"{dataset}/*.root")
+
+    for name in metadata:
+        write_file(name, 5)
+    for step in range(14):
+        action, name = generator.choice("ffffmedcsxrl"), generator.choice(list(metadata))
+        selected = {key: item for key, item in metadata.items() if action != "d" or key != name}
+        limits = {"max_events": generator.choice([40, 70, 110])} if action == "l" else {}
+        if action == "f":  # A file is added or replaced.
+            write_file(name, generator.randrange(10))
+        elif action == "m":
+            metadata[name]["factor"] = generator.choice([1, 1.0, 2])
+        elif action == "e":
+            scale = generator.choice([1, 2])
+        elif action == "c":
+            options["chunk_size"] = generator.choice([40, 50])
+        submit = functools.partial(
+            client.submit, functools.partial(build_outputs, scale), selected, **options, **limits
+        )
+        if action == "s":
+            write_file(name, 10 + step)
+            submit(reuse=generator.random() < 0.5).stop()
+        query = submit(reuse=True)
+        if action == "r":
+            cluster.restart_node(generator.choice(cluster.nodes).name)
+        view, expected = query.result(), reference.submit(*submit.args, **submit.keywords).result()
+        assert describe_bits(view.outputs) == describe_bits(expected.outputs), (step, action)
+        assert describe_bits(view.scaled_outputs) == describe_bits(expected.scaled_outputs), (step, action)
+        assert view.coverage == expected.coverage
+        reused_count += view.info.reused_event_count
+        if action == "x":
+            query.delete()
+    assert reused_count > 1000
