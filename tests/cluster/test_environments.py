@@ -133,7 +133,8 @@ except OSError:
         assert module.SUCCESSES == []
         assert not Path(module.__file__).with_name("variables.txt").exists()
         assert Path(module.__cached__).exists()
-        if not os.path.exists("/dev/pts"):  # Only a mount namespace provides shared memory.
+        if not os.path.exists("/dev/pts"):  # Only a mount namespace provides shared memory and /tmp.
+            Path("/tmp/livehist-test-settings.json").write_text("{}")
             multiprocessing.Lock()
         subprocess.run([sys.executable, "-c", "import probe, numpy"], check=True)
         return {module.VARIABLES}

@@ -27,10 +27,12 @@ from livehist.environment.pandas_options import get_changed_options, set_changed
 from livehist.shipping.numba_objects import is_typed_container
 from livehist.shipping.pickling import get_context_values
 from livehist.shipping.value_digests import compute_digest
+from livehist.system.written_pages import PageWatch
 
 COLLECTION_TYPES = (list, set, deque)
 BUFFER_TYPES = (bytearray, array.array)
 _INTERPRETER_CACHE_NAMES = ("__annotations__", "__annotations_cache__", "__slotnames__")
+_MIN_WATCHED_ARRAY_BYTES = 1 << 20
 _MISSING = object()
 
 
@@ -289,6 +291,11 @@ class BufferRecord(Record):
 
 
 class ArrayRecord(Record):
+    """Of a large array, it compares only the pages that were written to."""
+
+    _watch: PageWatch | None = None
+    _watched: tuple[int, Any] = 0, None  # The address of the values, and the `saved` that they were equal to.
+
     def get_array(self) -> Any:
         return np.asarray(self.owner)
 
@@ -296,7 +303,9 @@ class ArrayRecord(Record):
         values = self.get_array()
         if values.dtype.hasobject:
             return values.copy()
-        return np.ndarray(values.shape, values.dtype, bytearray(values.tobytes()))
+        return np.ndarray(
+            values.shape, values.dtype, bytearray(np.ascontiguousarray(values).ravel().view(np.uint8).data)
+        )
 
     def write_contents(self, contents: Any) -> None:
         if self.owner.shape != contents.shape:
@@ -312,7 +321,22 @@ class ArrayRecord(Record):
             return bool(values.tobytes() != self.saved.tobytes())
         if values.dtype.hasobject:
             return bool(values.tolist() != self.saved.tolist())
-        return bool(self.saved.base != values.ravel().view(np.uint8).data)  # A `bytearray` compares with memcmp.
+        if values.nbytes < _MIN_WATCHED_ARRAY_BYTES or not values.flags.c_contiguous:
+            return bool(self.saved.base != values.ravel().view(np.uint8).data)  # A `bytearray` compares with memcmp.
+        return self._has_changed_pages(values.ravel().view(np.uint8))
+
+    def _has_changed_pages(self, data: Any) -> bool:
+        address, saved = data.ctypes.data, self.saved.ravel().view(np.uint8)
+        if self._watch is None or self._watched[0] != address or self._watched[1] is not self.saved:
+            self._watch, self._watched = PageWatch(np.array([(address, address + len(data))])), (address, self.saved)
+            has_changed = self.saved.base != data.data
+        else:
+            with self._watch.take_written_ranges() as ranges:
+                parts = (slice(*bounds) for bounds in (ranges - address).clip(0, len(data)).tolist())
+                has_changed = not all(np.array_equal(data[part], saved[part]) for part in parts)
+        if has_changed:
+            self._watch = None
+        return bool(has_changed)
 
     def list_children(self) -> Iterable[Any]:
         return self.saved.ravel().tolist() if self.saved.dtype.hasobject else ()

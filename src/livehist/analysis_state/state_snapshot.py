@@ -5,24 +5,27 @@ they share, and a table that is only read is never copied again.
 """
 
 import enum
+import functools
 import gc
 import itertools
-import operator
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
 from contextvars import ContextVar
-from types import FunctionType, ModuleType
+from types import BuiltinMethodType, FunctionType, MethodWrapperType, ModuleType
 from typing import Any
 
 from livehist.analysis_state import object_graph
 from livehist.analysis_state import state_records as records
+from livehist.analysis_state.container_table import ContainerTable, select_rows
 from livehist.analysis_state.object_graph import LibraryObjects
 from livehist.analysis_state.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.local_modules import iter_code_objects
 from livehist.shipping.numba_objects import is_typed_container
 
-_MIN_TABLE_ROW_COUNT = 2000
+# A call of one of these may modify the objects that it holds without counting a reference to them.
+_BORROWING_TYPES = (BuiltinMethodType, MethodWrapperType, functools.partial)
 _INTERPRETER_GLOBALS = ("__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__")
 
 
@@ -35,38 +38,6 @@ class StateOrigin(enum.Enum):
     @property
     def is_pickled(self) -> bool:
         return self in (StateOrigin.CLIENT, StateOrigin.INSTANCE)
-
-
-class _Table:
-    """Many dicts and lists, whose items one pass compares far faster than a record each would."""
-
-    def __init__(self, rows: list[Any], origin: StateOrigin) -> None:
-        self.origin = origin
-        self._set_rows(rows)
-
-    def _set_rows(self, rows: list[Any]) -> None:
-        self._rows, self._dicts = rows, [row for row in rows if type(row) is dict]
-        self._copies = [row.copy() for row in rows]
-        self._lengths, self._items = list(map(len, rows)), list(self._iter_items())
-
-    def _iter_items(self) -> Iterator[Any]:
-        return itertools.chain.from_iterable(itertools.chain(self._rows, map(dict.values, self._dicts)))
-
-    def extract_changed_rows(self) -> Iterator[Record]:
-        if self._lengths == list(map(len, self._rows)) and all(map(operator.is_, self._iter_items(), self._items)):
-            return
-        unchanged_rows = []
-        for row, saved in zip(self._rows, self._copies, strict=True):
-            is_dict = type(row) is dict
-            if records._are_identical(row, saved) and (
-                not is_dict or records._are_identical(row.values(), saved.values())
-            ):
-                unchanged_rows.append(row)
-            else:
-                record = records.DictRecord(row) if is_dict else records.CollectionRecord(row)
-                record.saved = saved
-                yield record
-        self._set_rows(unchanged_rows)
 
 
 class StateSnapshot:
@@ -88,7 +59,9 @@ class StateSnapshot:
         self._parent = parent
         self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
         self._library_container_ids: set[int] = set()
-        self._tables: list[_Table] = []
+        self._tables: dict[ContainerTable, StateOrigin] = {}
+        self._owner_ids: dict[int, int] = {}  # See `ContainerTable`.
+        self._borrowed_ids: set[int] = set()
         self.generator_records: list[Record] = []
         self._code_strings: set[str] = set()
         self._recorded_library_names: dict[Any, set[str]] = {}  # By module, class or function.
@@ -123,14 +96,23 @@ class StateSnapshot:
         return [value for name, value in namespace.items() if name not in _INTERPRETER_GLOBALS]
 
     def add_values(self, values: Iterable[Any], origin: StateOrigin) -> None:
+        if rows := self._add_reachable_objects(values, origin):
+            gc.collect(1)  # A later collection of young objects would write to every row.
+            self._tables[ContainerTable(rows, self._owner_ids)] = origin
+
+    def _add_reachable_objects(self, values: Iterable[Any], origin: StateOrigin) -> list[Any]:
+        """Return the rows for a `ContainerTable`, whose contents are not saved yet."""
+        all_rows: list[Any] = []
         while level := self._select_new_objects(values, origin):
             children: list[Iterable[Any]] = []
-            if len(rows := [value for value in level if type(value) in (dict, list)]) >= _MIN_TABLE_ROW_COUNT:
-                self._tables.append(_Table(rows, origin))
+            if rows := select_rows(level):
                 children.append(gc.get_referents(*rows))
-                level = [value for value in level if type(value) not in (dict, list)]
+                row_ids = set(map(id, rows)) if len(rows) < len(level) else None
+                level = [value for value in level if id(value) not in row_ids] if row_ids else []
+                all_rows += rows
             children += [self._add_object(value, origin) for value in level]
             values = itertools.chain.from_iterable(children)
+        return all_rows
 
     def add_library_attributes(self, modules: Iterable[ModuleType]) -> None:
         """Save what the analysis's code names in `modules`, and in the library modules and classes that it holds."""
@@ -147,9 +129,17 @@ class StateSnapshot:
                 owners += filter(self._is_library_namespace, record.list_children())
 
     def list_changed_records(self) -> list[Record]:
-        for table in self._tables:
-            self.origins.update(dict.fromkeys(table.extract_changed_rows(), table.origin))
-        return [record for record in self.origins if record.has_changed()]
+        with (
+            ExitStack() as comparisons
+        ):  # That of a record counts references to its items, which may be a table's rows.
+            ranges_by_table = {
+                table: comparisons.enter_context(table.watch.take_written_ranges()) for table in self._tables
+            }
+            for table, ranges in ranges_by_table.items():
+                self.origins |= dict.fromkeys(
+                    table.extract_changed_rows(ranges, self._borrowed_ids), self._tables[table]
+                )
+            return [record for record in self.origins if record.has_changed()]
 
     def read_changes(self) -> dict[Record, Any]:
         return {record: record.read_contents() for record in self.list_changed_records()}
@@ -194,7 +184,8 @@ class StateSnapshot:
                 self.add_values(itertools.filterfalse(callable, children), StateOrigin.PACKAGE)
 
     def _select_new_objects(self, values: Iterable[Any], origin: StateOrigin) -> list[Any]:
-        objects = {id(value): value for value in values if type(value) not in SCALAR_TYPES}
+        values = [value for value in values if type(value) not in SCALAR_TYPES]
+        objects = dict(zip(map(id, values), values, strict=True))
         for known_objects in (self._objects, self._parent_objects):
             for key in objects.keys() & known_objects.keys():
                 del objects[key]
@@ -257,9 +248,13 @@ class StateSnapshot:
                 yield from extension.list_children()
             return
         yield from object_graph.iter_referents(value)
+        if type(value) in _BORROWING_TYPES:
+            held_values = [getattr(value, "__self__", None), *getattr(value, "args", ())]
+            self._borrowed_ids.update(id(item) for item in held_values if type(item) in (dict, list))
         if (attributes := object_graph.get_attribute_dict(value)) is not None:
             self.attribute_dict_ids.add(id(attributes))
-            self.type_by_dict_id[id(attributes)] = type(value)
+            self.type_by_dict_id[id(attributes)], self._owner_ids[id(attributes)] = type(value), id(value)
+            self._borrowed_ids.update([id(attributes)] if attributes in self else [])
             yield attributes
         for record in object_graph.iter_records(value):
             yield from record.list_children()

@@ -26,12 +26,13 @@ class SystemCallNumbers(NamedTuple):
     mremap: int
     memfd_create: int
     shmget: int
+    userfaultfd: int
     keyring_calls: tuple[int, ...]  # add_key, request_key and keyctl.
 
 
 _NUMBERS_BY_MACHINE = {
-    "x86_64": SystemCallNumbers(0xC000003E, 317, 9, 25, 319, 29, (248, 249, 250)),
-    "aarch64": SystemCallNumbers(0xC00000B7, 277, 222, 216, 279, 194, (217, 218, 219)),
+    "x86_64": SystemCallNumbers(0xC000003E, 317, 9, 25, 319, 29, 323, (248, 249, 250)),
+    "aarch64": SystemCallNumbers(0xC00000B7, 277, 222, 216, 279, 194, 282, (217, 218, 219)),
 }
 
 

@@ -8,6 +8,7 @@ import sys
 import awkward as ak
 import pytest
 
+import livehist
 from livehist.errors import QueryFailedError
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -373,6 +374,20 @@ def test_state_in_an_installed_package_is_reset(project, header):
     assert project.compute_outputs(analysis) == 3
 
 
+def test_package_that_loads_its_shared_library_at_first_use_is_not_reset(project):
+    project.write_file("library/bindings/library.so")
+    project.write_file("library/bindings/__init__.py", "load_counts = []")
+    analysis = project.load_cell("""
+        import sys
+        def process(events):
+            sys.path.insert(0, "library")
+            import bindings
+            bindings.__dict__["_".join(["load", "counts"])].append(1)
+            return [len(bindings.__dict__["_".join(["load", "counts"])])]
+    """)
+    assert project.compute_outputs(analysis, files=["library"]) == [1, 2, 3]
+
+
 def test_state_in_a_module_on_an_added_search_path_is_reset(project):
     project.write_file("library/counter.py", "counts = [0]")
     analysis = project.load_cell("""
@@ -405,6 +420,29 @@ def test_large_table_keeps_its_identity_and_is_restored(project):
     """)
     outputs = project.compute_outputs(analysis)
     assert (outputs["counts"], len(outputs["ids"])) == ([1] * 6, 1)
+
+
+@pytest.mark.parametrize(
+    ("table", "target", "change"),
+    [
+        ("[{'n': [0]} for _ in range(9000)]", "TABLE[INDEX]['n'][0]", None),
+        ("[types.SimpleNamespace(n=0) for _ in range(9000)]", "TABLE[INDEX].n", None),
+        ("[Row() for _ in range(9000)]", "TABLE[INDEX].n", None),
+        ("[[0] * 300 for _ in range(300)]", "TABLE[INDEX % 300][200]", None),
+        ("numpy.zeros((9000, 100), int)", "TABLE[INDEX, 5]", None),
+        ("numpy.zeros((9000, 100), int)", "TABLE[-1, -1]", "os.readv(open_pipe(), [TABLE[-1, -1:]])"),
+        ("[[0] for _ in range(9000)]\nassign = TABLE[INDEX].__setitem__", "sum(map(sum, TABLE))", "assign(0, 1)"),
+    ],
+)
+def test_change_to_a_large_table_in_a_later_chunk_is_restored(project, table, target, change):
+    analysis = project.load_module(
+        "import numpy, os, types\nINDEX = 4321\nclass Row:\n def __init__(self): self.n = 0\n"
+        "def open_pipe(): reader, writer = os.pipe(); os.write(writer, b'1'); return reader\n"
+        f"TABLE = {table}\ndef process(events):\n"
+        f" if events.x[0] % 9 == 6: {change or f'{target} += 1'}; return 0\n"
+        f" return int({target}) if events.x[0] % 9 == 0 else 0"
+    )
+    assert livehist.run_local(analysis, "events.root", chunk_size=3).outputs == 0
 
 
 @pytest.mark.parametrize("load", ["load_cell", "load_module"])
