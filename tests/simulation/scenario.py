@@ -74,6 +74,11 @@ REDUCED_LIMITS = {
     "livehist.storage.blobs.replica_reads.SMALL_BLOB_BYTES": 100,
     "livehist.tasks.MAX_INLINE_BYTES": 0,
 }
+# With these, the blob of every live view goes only to a majority at first.
+MAJORITY_LIMITS = {
+    "livehist.storage.blobs.replication.SMALL_BLOB_BYTES": 100,
+    "livehist.storage.blobs.replication.MAX_UNCONTENDED_WRITES": 0,
+}
 
 
 @dataclass
@@ -148,6 +153,8 @@ class Scenario:
             self.step_rates[random.choice(DERIVED_STEPS)] = random.choice([0, 0.03, 0.2])
         if seed % MEMORY_SEED_PERIOD == 1:
             self._assign_memory()
+        if random.random() < 0.5:
+            self.limits |= MAJORITY_LIMITS
         self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
 
     def _assign_memory(self):

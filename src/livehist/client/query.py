@@ -13,6 +13,7 @@ from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.downloads import download_files
 from livehist.client.failures import Failure
 from livehist.client.plans import PlanCache
+from livehist.client.view_contents import ViewContent
 from livehist.errors import (
     IncompleteResultError,
     InvalidRequestError,
@@ -104,6 +105,7 @@ class Query:
         self.last_info = info
         self._plan: tuple[list[str], Future[ChunkPlan]] | None = None  # With the names of its manifests.
         self._download: tuple[int, Future[DescribedView | None]] | None = None  # With the ID of its thread's process.
+        self._content = ViewContent()  # Of the last large live view.
         self._lock = threading.Lock()
 
     def iter_views(self, outputs: OutputKeys | None = None) -> Iterator[View]:
@@ -328,9 +330,14 @@ class Query:
         from livehist.outputs.partial import Partial
 
         deadline += time.monotonic() - import_started_at
-        if (response := self._poll_view(after_sequence, wait_seconds, deadline, **fields)) is None:
+        base = self._content
+        response = self._poll_view(after_sequence, wait_seconds, deadline, base_content_id=base.content_id, **fields)
+        if response is None:
             return None
-        header, partial = response.get_message(ViewHeader), Partial.decode(response.payload)
+        content = base.apply_difference(header := response.get_message(ViewHeader), response.payload)
+        partial = Partial.decode(content.content)
+        if content.content_id:
+            self._content = ViewContent() if header.info.status.is_final else content
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
         plan = self._load_plan(header.info).result(timeout)
         view = partial.build_view(header.info, plan, header.missing_chunks_by_reason)

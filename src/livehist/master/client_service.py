@@ -105,6 +105,7 @@ class ClientService:
             case messages.ListQueries(None, limit, search, before):
                 return Reply(page_queries(await self._table.list_queries(user, limit, search, before)))
             case messages.ListQueries(str(query_id)):
+                (await self._table.get_query(query_id, user)).record_watcher()
                 return await self._describe_query(query_id, user)
             case messages.GetLogs(query_id):
                 query = await self._table.get_query(query_id, user)

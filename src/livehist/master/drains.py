@@ -52,6 +52,7 @@ class Drains:
         self._network = network
         self._replicas = blobs.replicas
         self._workers = workers
+        self._blobs = blobs
         self._tasks = tasks
         self._attach_deadlines: dict[str, float] = {}
         self._waits: dict[str, _Wait] = {}  # By the name of the draining master.
@@ -79,6 +80,7 @@ class Drains:
             return False
         if target.is_reachable and not target.is_listed:  # A new leader does not know its blobs yet.
             return False
+        self._blobs.require_all_copies()
         if not all(await run_all(_has_blobs_of(target, replica) for replica in others)):
             count = sum(len(target.stored_names & replica.missing_names) for replica in others)
             cause = f"the other masters lack {count:,} of its blobs" if count else "another master lists no blobs"

@@ -6,7 +6,7 @@ load of the cluster, so a job that waits for slots moves no more bytes for it, a
 
 import math
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Collection, Container
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from livehist.scheduling.constants import SITE_MOVE_SECONDS
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.
 EPOCH_INTERVAL_SECONDS = 8.0
+EPOCH_BYTES_PER_SECOND = 30e6  # Into the leader, from the periodic epochs of all other jobs.
 MIN_WORK_TO_FLUSH_RATIO = 10  # Of the slot time since the previous epoch to the workers' time for the next.
 MIN_UNFINISHED_RATIO = 0.3  # Of unfinished to unflushed chunks. Below it, an epoch would delay the final flush.
 MAX_STALLED_WORK_FRACTION = 0.1  # A job has stalled if one interval adds no more to its unflushed slot time.
@@ -49,6 +50,9 @@ class FlushSchedule:
 
     def __init__(self, job: ClusterJob, term: int, sampled_times: defaultdict[str, float]) -> None:
         self.backlog_bytes = 0
+        self.needs_large_samples = True
+        self.epoch_bytes = 0  # What an epoch sends to the leader, if its partials are large.
+        self.epoch_interval = EPOCH_INTERVAL_SECONDS
         self.statistics = FlushStatistics()
         self._job = job
         self._sampled_times = sampled_times
@@ -86,6 +90,8 @@ class FlushSchedule:
         if not (reports := {name: item.reported for name, item in holders.items() if item.reported.ready_bytes}):
             return
         result_bytes = max(report.ready_bytes for report in reports.values())
+        is_large = result_bytes >= SMALL_PARTIAL_BYTES
+        self.epoch_bytes = len(reports) * result_bytes * is_large
         if self._epoch_started_at == math.inf:
             self._epoch_started_at = self._stall_checked_at = now
             self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
@@ -93,7 +99,7 @@ class FlushSchedule:
                 self._next_sample_at += min(1.0, 2 * estimate_transfer_seconds(result_bytes))
         if self._is_periodic_epoch_due(reports, now) or self._detect_stall(result_bytes, now):
             self.start_epoch(now)
-        elif now >= self._next_sample_at:
+        elif now >= self._next_sample_at and (self.needs_large_samples or not is_large):
             self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
             self._order_sample({name: report for name, report in reports.items() if name not in silent_sites}, now)
         self.update_orders(now)
@@ -135,7 +141,7 @@ class FlushSchedule:
             return age >= flush_interval
         flush_seconds = sum(report.flush_seconds for report in reports.values())
         return (
-            age >= EPOCH_INTERVAL_SECONDS
+            age >= self.epoch_interval
             and self._job.usage.slot_seconds - self._epoch_slot_seconds >= MIN_WORK_TO_FLUSH_RATIO * flush_seconds
             and self._job.unfinished_count >= MIN_UNFINISHED_RATIO * len(ledger.claimed)
         )
@@ -183,3 +189,11 @@ class FlushSchedule:
         if byte_count:
             self._sites_to_notify[name] = None
         return True
+
+
+def space_epochs(schedules: Collection[FlushSchedule]) -> None:
+    """Lengthen the periodic epochs of concurrent jobs with large results, which would displace the samples."""
+    total_bytes = sum(schedule.epoch_bytes for schedule in schedules)
+    for schedule in schedules:
+        other_bytes = total_bytes - schedule.epoch_bytes if schedule.epoch_bytes else 0
+        schedule.epoch_interval = max(EPOCH_INTERVAL_SECONDS, other_bytes / EPOCH_BYTES_PER_SECOND)

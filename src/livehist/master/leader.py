@@ -25,6 +25,7 @@ from livehist.master.derived.publisher import Publisher
 from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
+from livehist.master.epochs import space_epochs
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
@@ -280,6 +281,8 @@ class Leader:
         machine, now = self._machine, get_time()
         for job_id, schedule in machine.flush_schedules.items():
             schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
+            schedule.needs_large_samples = self._get_committer(job_id).needs_batches(now)
+        space_epochs(machine.flush_schedules.values())
         while self._derived.awaited_query_ids:
             if committer := self._runner.committers.get(self._derived.awaited_query_ids.pop()):
                 committer.request_save()

@@ -72,6 +72,10 @@ class MergePool:
         index = self._index_by_active_owner[owner] = self._index_by_owner[owner]
         return self._get_member(index)
 
+    def remove_owner(self, owner: str) -> None:
+        self._index_by_owner.pop(owner, None)
+        self._index_by_active_owner.pop(owner, None)
+
     async def decode_partial(
         self, owner: str, member: PoolMember, content: Sequence[Buffer], expected_coverage: BitMap | None
     ) -> RemotePartial:
@@ -137,7 +141,7 @@ class MergePool:
             logger.error("merge process %d has ended; its work is repeated", member.index)
             member.is_alive = False
             member.process.close()
-        self._index_by_owner.pop(owner, None)  # It may have shared the process with the query that ended it.
+        self.remove_owner(owner)  # It may have shared the process with the query that ended it.
         losses = self._losses[owner] = self._losses.get(owner, set()) | {member}
         if len(losses) < MAX_LOSS_COUNT:
             return PartialLostError(f"merge process {member.index} has ended")

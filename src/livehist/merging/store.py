@@ -79,6 +79,11 @@ class ResultStore:
             await run_in_thread_if_large(count_bytes(handle.content), handle.verify_spill_files)
         return handle
 
+    def end_work(self, owner: str) -> None:
+        """Let the next owner use the process of `owner`, whose heap is already mapped. Its handles stay valid."""
+        if self._pool is not None:
+            self._pool.remove_owner(owner)
+
     def _select_member(self, owner: str, cost: int, handles: Sequence[PartialHandle] = ()) -> PoolMember | None:
         """Return None for the daemon. A partial moves only to a process for larger work."""
         remote = [handle for handle in handles if isinstance(handle, RemotePartial)]

@@ -1,7 +1,7 @@
 """Calls from clients to the leading master. A client may repeat any of them: each only reads, or is a `Mutation`."""
 
 import secrets
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, NamedTuple
 
 from msgspec import Meta, Struct, field
 from pyroaring import BitMap
@@ -247,17 +247,29 @@ class GetView(Message):
     final_only: bool = False
     commit_wait_seconds: float = 0.0  # Replaces `wait_seconds` once a large view is sent ahead of its commit.
     known_sequence: int = -1  # The newest that any leader has shown to the caller.
+    base_content_id: str = ""  # That of a view of the query whose content the caller still has.
+
+
+class ContentCopy(NamedTuple):
+    """`size` bytes at `offset` of a view's content equal those at `source_offset` of the caller's earlier content."""
+
+    offset: int
+    source_offset: int
+    size: int
 
 
 class ViewHeader(Message):
     """The payload is the encoded `Partial` of the view: its coverage, and its selected outputs after rounding.
 
+    The ascending ranges `copies` are left out of it. Only a large content has a `content_id`.
     `description` is `Outputs.describe()` of all outputs, if requested.
     """
 
     info: QueryInfo
     missing_chunks_by_reason: dict[str, BitMap] = {}
     description: Any = None
+    content_id: str = ""
+    copies: list[ContentCopy] = []
 
 
 class GetLogs(Message):

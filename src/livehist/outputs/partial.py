@@ -91,6 +91,11 @@ class Partial:
             PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived), dense
         )
 
+    def encode_sections(self) -> list[Buffer]:
+        """Like `encode`, with a buffer for each array, segment or fragment, and one for its padding."""
+        fields = PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived)
+        return encode_partial(fields, dense=False, joins_body=False)
+
     @classmethod
     def decode(cls, buffer: Buffer) -> "Partial":
         """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""

@@ -215,6 +215,7 @@ class SubmasterServer:
         if (partial := await self._perform_merge(merge)) is not None:
             with isolate_merge_errors(self._machine, merge):
                 partial = await self._results.encode(batch.job_id, partial)  # It frees the decoded form.
+                self._results.end_work(batch.job_id)
                 await self._log_and_deliver_batch(batch, partial)
         self._execute_commands()
 

@@ -6,7 +6,7 @@ import pytest
 from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
-from livehist.master.epochs import FlushSchedule
+from livehist.master.epochs import FlushSchedule, space_epochs
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import Usage
 from tests.unit.scheduling_fakes import build_job
@@ -80,3 +80,20 @@ def test_batches_beyond_the_budget_wait_for_the_commit_of_earlier_ones():
     schedule.backlog_bytes = 0
     schedule.update_orders(now=2.0)
     assert schedule.get_order("b").is_draining
+
+
+@pytest.mark.parametrize(("result_bytes", "has_samples"), [(1000, True), (22_000_000, False)])
+def test_unwatched_job_has_epochs_and_only_small_samples(result_bytes, has_samples):
+    job, schedule = start_schedule(result_bytes)
+    schedule.needs_large_samples = False
+    orders = run_schedule(job, schedule, 10, slot_count=100)
+    assert [(order.epoch, order.sample > 0) for order in orders] == [(1, has_samples)] * 2
+
+
+@pytest.mark.parametrize(("job_count", "expected_epoch"), [(1, 3), (4, 3), (16, 1)])
+def test_many_large_jobs_have_fewer_epochs_and_do_not_delay_those_of_a_small_one(job_count, expected_epoch):
+    items = [start_schedule(1000), *(start_schedule() for _ in range(job_count))]
+    for job, schedule in items:
+        run_schedule(job, schedule, 1, slot_count=100)
+    space_epochs([schedule for _, schedule in items])
+    assert [run_schedule(*item, 30, slot_count=100)[0].epoch for item in items[:2]] == [3, expected_epoch]

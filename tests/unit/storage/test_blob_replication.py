@@ -9,7 +9,7 @@ from livehist.master.drains import Drains
 from livehist.model.blob_messages import DeleteBlobs, ListBlobs
 from livehist.model.node_messages import MasterState
 from livehist.storage.blobs.names import ARCHIVE_OWNER
-from livehist.storage.blobs.replication import ReplicatedBlobStore, handle_blob_request
+from livehist.storage.blobs.replication import REPAIR_DELAY_SECONDS, ReplicatedBlobStore, handle_blob_request
 from livehist.storage.metadata.election import Election
 from livehist.tasks import TaskSet
 from livehist.transport.interface import Request
@@ -270,3 +270,37 @@ async def test_only_archive_blobs_use_the_reserve(addresses):
     with pytest.raises(DiskFullError, match="no space for 101 bytes"):
         await blobs.put("query", [bytes(101)])
     assert await blobs.get(await blobs.put(ARCHIVE_OWNER, [bytes(101)])) == bytes(101)
+
+
+async def put_temporary_blobs(blobs, referenced_names, count):
+    names = await asyncio.gather(*(blobs.put(f"query{index}", [LARGE_CONTENT], True) for index in range(count)))
+    referenced_names.update(names)
+    for name in names:
+        blobs.release(name)
+    return names
+
+
+@run_with_virtual_clock
+async def test_concurrent_temporary_blobs_share_the_peers_and_get_their_third_copies_later():
+    masters, referenced_names = Masters(), set()
+    blobs = await masters.start_leader("a", referenced_names)
+    for store in masters.stores.values():
+        store.write_seconds = 0.2
+    await put_temporary_blobs(blobs, referenced_names, 20)
+    await asyncio.sleep(REPAIR_DELAY_SECONDS / 2)
+    assert min(len(masters.list_holders(name)) for name in referenced_names) == 2
+    assert [len(masters.stores[address].blobs) for address in "bc"] == pytest.approx([12, 12], abs=2)
+    await asyncio.sleep(REPAIR_DELAY_SECONDS)
+    assert all(len(masters.list_holders(name)) == 3 for name in referenced_names)
+
+
+@pytest.mark.parametrize("faulty_address", "abc")
+@pytest.mark.parametrize(("attribute", "value"), [("is_full", True), ("write_seconds", 1000)])
+@run_with_virtual_clock
+async def test_temporary_blobs_reach_a_majority_despite_one_faulty_disk(faulty_address, attribute, value):
+    masters = Masters()
+    _, blobs = await masters.elect_leader("a")
+    setattr(masters.stores[faulty_address], attribute, value)
+    for name in await put_temporary_blobs(blobs, set(), 8):
+        assert set(masters.list_holders(name)) == set("abc") - {faulty_address}
+    assert get_time() < 6

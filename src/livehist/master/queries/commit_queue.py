@@ -6,7 +6,7 @@ Batches that arrive during the wait join the commit.
 import asyncio
 import heapq
 
-MAX_RUNNING_COMMITS = 5  # One more than the blob store writes at once, so that merging overlaps with writing.
+MAX_RUNNING_COMMITS = 8  # Twice what the blob store writes at once, so that merges and transactions overlap with that.
 
 
 class CommitQueue:
@@ -24,6 +24,9 @@ class CommitQueue:
         del self._due_times[wakeup]
         self._running.add(wakeup)
         return True
+
+    def is_waiting(self, wakeup: asyncio.Event) -> bool:
+        return wakeup in self._due_times
 
     def release(self, wakeup: asyncio.Event) -> None:
         """End the commit of `wakeup`, or its wait."""

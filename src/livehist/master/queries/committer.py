@@ -89,6 +89,10 @@ class Committer:
             self._tasks.spawn(self._builder.merge_early())
         self._wakeup.set()
 
+    def needs_batches(self, now: float) -> bool:
+        """Return whether a further batch would give a client a view sooner."""
+        return now < self.query.watched_until and not self._queue.is_waiting(self._wakeup)
+
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
         """The first command wins, unless `replaces_request`. `commit` is that of the client's request."""
         if self._end_command is None or replaces_request(self._end_command.status, command.status):
@@ -118,6 +122,8 @@ class Committer:
             async with self.query.lock:
                 if not self.query.status.is_final:
                     await self.query.commit_status(Status.FAILED, message)
+        finally:
+            self.query.results.end_work(self.query.id)
 
     async def _commit_until_final(self) -> None:
         await self._load_total()

@@ -50,6 +50,7 @@ from livehist.tasks import get_time
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
 PUBLICATION_POLL_SECONDS = 0.05
+WATCH_SECONDS = 15.0  # A query counts as watched for this long after a request for its progress.
 
 
 class QueryStorage(NamedTuple):
@@ -90,6 +91,7 @@ class StoredQuery:
         self.diagnostics = state.diagnostics.build_snapshot()
         self.job_times: JobTimes | None = None  # While it runs.
         self.next_commit_at = -math.inf  # Outputs are not committed earlier; see `ViewPublisher`.
+        self.watched_until = -math.inf
         self.on_change: Callable[[StoredQuery], None] | None = None  # Called after each write of its records.
         self.on_new_manifest: Callable[[], None] | None = None
         self._store, self._blobs, self._retention_seconds, self._get_commit_time, self.results = storage
@@ -155,6 +157,9 @@ class StoredQuery:
     def list_blobs(self) -> list[str]:
         manifests = (dataset.manifest_blob for dataset in self.definition.datasets)
         return [*self.state.blobs, *self.definition.blobs_by_digest.values(), *manifests]
+
+    def record_watcher(self) -> None:
+        self.watched_until = get_time() + WATCH_SECONDS
 
     def record_event(self, text: str) -> None:
         del self.timeline[MAX_TIMELINE_EVENTS - 1 :]
@@ -277,7 +282,7 @@ class StoredQuery:
         # Derived files are published first, and another commit then completes the query.
         status = Status.COMPLETE if total.coverage == all_chunks and not total.derived else Status.RUNNING
         with self._announce_view(total, status):
-            blob = await self._blobs.put(self.id, draft.content)
+            blob = await self._blobs.put(self.id, draft.content, is_temporary=status is Status.RUNNING)
             try:
                 while get_time() < self.next_commit_at:
                     await asyncio.sleep(PUBLICATION_POLL_SECONDS)

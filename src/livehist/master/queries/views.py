@@ -6,22 +6,26 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.master.queries.stored_query import PendingView, StoredQuery
+from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.total import Total
 from livehist.master.queries.view_content import Selections, describe_outputs, encode_view
+from livehist.master.queries.view_differences import PieceIndex, list_other_ranges
 from livehist.model.client_messages import GetView, ViewHeader, check_known_sequence
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.codec import Buffer
 from livehist.model.message import Done, Message
 from livehist.tasks import get_time
-from livehist.transport.interface import OutgoingMessage, Reply
+from livehist.transport.interface import Reply
 
 MAX_WAIT_SECONDS = 30.0
 MIN_COMMIT_WAIT_SECONDS = 1.0  # A client that waits less would probably discard a view that was sent ahead.
 MAX_COMMIT_WAIT_SECONDS = 600.0
 CACHE_BYTES = 256 * 1024**2
 CACHE_SECONDS = 10.0  # The clients that watch one query ask for a view at nearly the same time.
+INDEX_CACHE_BYTES = 64 * 1024**2
+INDEX_CACHE_SECONDS = 600.0  # A client whose previous view is older gets the whole content.
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
 MIN_PACED_BYTES = 100_000_000
 MAX_COMMIT_DELAY_SECONDS = 10.0
@@ -31,11 +35,16 @@ _ViewKey = tuple[str, Selections]  # With the query ID.
 
 class _CachedView(NamedTuple):
     coverage: BitMap  # Its identity is that of the total.
-    content: list[Buffer]
+    content: Buffer
+    pieces: PieceIndex | None
 
 
 def _count_entry_bytes(view: _CachedView) -> int:
-    return min(CACHE_BYTES, 4096 + count_bytes(view.content))
+    return min(CACHE_BYTES, 4096 + len(view.content))
+
+
+def _count_index_bytes(index: PieceIndex) -> int:
+    return min(INDEX_CACHE_BYTES, 1024 + index.byte_count)
 
 
 class ViewPublisher:
@@ -43,44 +52,62 @@ class ViewPublisher:
         self._latest: TTLCache[_ViewKey, _CachedView] = TTLCache(
             CACHE_BYTES, CACHE_SECONDS, get_time, _count_entry_bytes
         )
+        self._indexes: TTLCache[tuple[str, str], PieceIndex] = TTLCache(  # By query ID and content ID.
+            INDEX_CACHE_BYTES, INDEX_CACHE_SECONDS, get_time, _count_index_bytes
+        )
         self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
         check_known_sequence(query.id, query.state.info.sequence, request.known_sequence)
-        if is_watching := request.selections is None and not request.final_only:
+        if not request.final_only:
+            query.record_watcher()
+        if is_paced := request.selections is None and not request.final_only:
             query.next_commit_at = -math.inf
-        if (view := await _wait_for_view(query, request)) is None:
+        commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
+        if (item := await _wait_for_view(query, request, commit_deadline)) is None:
             return Reply()
-        total, header = view
-        if request.describe_outputs and isinstance(header, ViewHeader):
-            header.description = await query.results.read(query.id, describe_outputs, total.shown)
-        content = await self._get_content(query, total, request.selections)
+        total, header = item
+        description = None
+        if request.describe_outputs:
+            description = await query.results.read(query.id, describe_outputs, total.shown)
+        view = await self._build_view(query, total, request.selections)
+        base = self._indexes.get((query.id, request.base_content_id))
+        copies = view.pieces.list_copies(base) if view.pieces and base else []
 
-        def delay_next_commit(_: object = None) -> None:
-            if not query.status.is_final:
+        def complete_header(header: ViewHeader) -> ViewHeader:
+            if is_paced and total.byte_count > MIN_PACED_BYTES and not query.status.is_final:
                 query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
+            content_id = view.pieces.content_id if view.pieces else ""
+            return replace(header, description=description, content_id=content_id, copies=copies)
 
-        if is_watching and total.byte_count > MIN_PACED_BYTES:
-            if isinstance(header, asyncio.Future):
-                header.add_done_callback(delay_next_commit)
-            else:
-                delay_next_commit()
-        return Reply(header, content)
+        async def wait_for_header(header: asyncio.Future[Message]) -> Message:
+            await asyncio.wait([header], timeout=commit_deadline - get_time())
+            message = header.result() if header.done() else Done()
+            return complete_header(message) if isinstance(message, ViewHeader) else message
 
-    async def _get_content(self, query: StoredQuery, total: Total, selections: Selections) -> list[Buffer]:
+        payload = list_other_ranges(memoryview(view.content), copies)
+        if isinstance(header, ViewHeader):
+            return Reply(complete_header(header), payload)
+        return Reply(asyncio.create_task(wait_for_header(header)), payload)
+
+    async def _build_view(self, query: StoredQuery, total: Total, selections: Selections) -> _CachedView:
         """Each view is built once, however many clients wait for it."""
         key = (query.id, selections)
         async with self._build_locks.setdefault(key, asyncio.Lock()):
             if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
-                _, content = await query.results.read_content(query.id, encode_view, total.shown, selections)
-                view = self._latest[key] = _CachedView(total.coverage, content)
-        return view.content
+                index, buffers = await query.results.read_content(query.id, encode_view, total.shown, selections)
+                content = buffers[0] if len(buffers) == 1 else b"".join(buffers)
+                view = self._latest[key] = _CachedView(total.coverage, content, index)
+                if index is not None:
+                    self._indexes[query.id, index.content_id] = index
+        return view
 
 
-async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Total, OutgoingMessage] | None:
+async def _wait_for_view(
+    query: StoredQuery, request: GetView, commit_deadline: float
+) -> tuple[Total, ViewHeader | asyncio.Future[Message]] | None:
     """Return a total and its header, or None after `request.wait_seconds`."""
     deadline = get_time() + min(MAX_WAIT_SECONDS, request.wait_seconds)
-    commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
 
     def has_view() -> bool:
         return query.state.info.sequence > request.after_sequence and (query.status.is_final or not request.final_only)
@@ -92,13 +119,8 @@ async def _wait_for_view(query: StoredQuery, request: GetView) -> tuple[Total, O
             continue
         can_send_ahead = commit_deadline - get_time() >= MIN_COMMIT_WAIT_SECONDS and not request.describe_outputs
         if can_send_ahead and (pending := query.pending_view) and (pending.status.is_final or not request.final_only):
-            return pending.total, asyncio.create_task(_wait_for_header(pending, commit_deadline))
+            return pending.total, pending.header
         if (remaining_seconds := deadline - get_time()) <= 0.001:
             return None
         await query.wait_for_commit(remaining_seconds)
     return query.total, query.build_view_header()  # No await separates them, so both belong to one commit.
-
-
-async def _wait_for_header(view: PendingView, deadline: float) -> Message:
-    await asyncio.wait([view.header], timeout=deadline - get_time())
-    return view.header.result() if view.header.done() else Done()

@@ -125,11 +125,14 @@ class _FieldWriter:
         if decoded_size > MAX_DECODED_BYTES:
             raise OutputError(f"the exact sums need {decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
 
-    def join_body(self) -> Buffer:
-        """Return one buffer, since hashing, writing and sending each hand over the GIL once per buffer."""
-        parts = pad_sections(
+    def list_body_parts(self) -> list[Buffer]:
+        return pad_sections(
             section for _, sections in sorted(self._sections_by_position.items()) for section in sections
         )
+
+    def join_body(self) -> Buffer:
+        """Return one buffer, since hashing, writing and sending each hand over the GIL once per buffer."""
+        parts = self.list_body_parts()
         if (size := sum(map(len, parts))) < MIN_SPILLED_BYTES:
             return b"".join(parts)
         join_buffers(parts, np.asarray(body := allocate_buffer(size)))
@@ -218,7 +221,7 @@ class _FieldReader:
         return array
 
 
-def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
+def encode_partial(fields: PartialFields, dense: bool, joins_body: bool = True) -> list[Buffer]:
     root, moments_root = (node and bundle_histograms(node) for node in (fields.root, fields.moments_root))
     header_fields = _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived)
     writer = _FieldWriter()
@@ -229,9 +232,9 @@ def encode_partial(fields: PartialFields, dense: bool) -> list[Buffer]:
         header = msgspec.msgpack.encode(header_fields, enc_hook=lambda _: next(records))
     if writer.long_arrays and not dense:
         release_sparse_payloads(writer.long_arrays)
-    body = writer.join_body()
-    head = b"".join([_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(header), len(body)), *pad_sections([header])])
-    return [head, body, _encode_checksum([head, body]), *writer.list_segment_buffers()]
+    body = [writer.join_body()] if joins_body else writer.list_body_parts()
+    head = b"".join([_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(header), sum(map(len, body))), *pad_sections([header])])
+    return [head, *body, _encode_checksum([head, *body]), *writer.list_segment_buffers()]
 
 
 def _encode_checksum(content: list[Buffer]) -> bytes:

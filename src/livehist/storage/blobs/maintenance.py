@@ -36,6 +36,11 @@ class MaintainedStore(Protocol):
     """The part of `ReplicatedBlobStore` that maintenance uses."""
 
     replicas: list[Replica]
+    quorum_size: int
+
+    @property
+    def deferred_names(self) -> Collection[str]:
+        """Blobs for which a majority suffices so far."""
 
     async def get(self, name: str) -> Buffer: ...
 
@@ -180,7 +185,9 @@ class BlobMaintenance:
         names_by_copy_count: list[list[str]] = [[] for _ in range(len(other_inventories) + 1)]
         async for missing_names in _iter_slices(list(replica.missing_names)):
             for name in sorted(missing_names):
-                names_by_copy_count[sum([name in inventory for inventory in other_inventories])].append(name)
+                copy_count = sum([name in inventory for inventory in other_inventories])
+                if copy_count < self._store.quorum_size or name not in self._store.deferred_names:
+                    names_by_copy_count[copy_count].append(name)
         group: list[str] = []
         byte_count = 0
         for names in names_by_copy_count[1:]:

@@ -1,6 +1,8 @@
-"""Writes a blob to all masters, and waits for at least a majority."""
+"""Writes a blob to all masters or to a majority, and waits for at least a majority."""
 
 import asyncio
+import functools
+from collections import Counter
 from collections.abc import Sequence
 
 from livehist.errors import DiskFullError, UnavailableError
@@ -11,6 +13,8 @@ from livehist.tasks import get_time
 
 _MAX_SMALL_BACKGROUND_WRITES = 64
 _MIN_LAST_COPY_TIMEOUT_SECONDS = 0.3
+_MIN_HEDGE_DELAY_SECONDS = 1.0
+_HEDGE_BYTES_PER_SECOND = 25e6
 
 _WriteTask = asyncio.Task[UnavailableError | None]
 
@@ -21,15 +25,30 @@ class QuorumWriter:
         self._replicas = [local, *peers]
         self._small_background_writes: set[_WriteTask] = set()
         self._late_large_writes: dict[Replica, _WriteTask] = {}
+        self._write_counts: Counter[Replica] = Counter()  # Of running writes.
 
-    async def write_blob(self, name: str, content: Sequence[Buffer]) -> None:
+    async def write_blob(self, name: str, content: Sequence[Buffer], prefers_majority: bool = False) -> None:
         """Return once at least `quorum_size` replicas have the blob on disk, or raise `UnavailableError`.
 
         The last copy of a large blob gets as much time again, unless its replica is unreachable or already late.
+        With `prefers_majority`, the busiest peers get the blob only if another write fails or is late.
         """
         is_small, start_time = count_bytes(content) <= SMALL_BLOB_BYTES, get_time()
-        writes = {replica: asyncio.create_task(replica.write_blob(name, content)) for replica in self._replicas}
+        writes: dict[Replica, _WriteTask] = {}
+
+        def start_writes(replicas: list[Replica]) -> None:
+            for replica in (replica for replica in replicas if replica not in writes):
+                writes[replica] = asyncio.create_task(replica.write_blob(name, content))
+                self._write_counts[replica] += 1
+                writes[replica].add_done_callback(functools.partial(self._count_finished_write, replica))
+
         try:
+            if prefers_majority:
+                start_writes(self._select_majority())
+                hedge_delay = _MIN_HEDGE_DELAY_SECONDS + count_bytes(content) / _HEDGE_BYTES_PER_SECOND
+                if await _wait_for_success(list(writes.values()), hedge_delay):
+                    return
+            start_writes(self._replicas)
             await self._reach_quorum(name, list(writes.values()))
             pending = [task for replica, task in writes.items() if not task.done() and self._is_timely(replica)]
             if pending and not is_small:
@@ -38,6 +57,14 @@ class QuorumWriter:
             for replica, task in writes.items():
                 if not task.done():
                     self._continue_in_background(replica, task, is_small)
+
+    def _count_finished_write(self, replica: Replica, _: _WriteTask) -> None:
+        self._write_counts[replica] -= 1
+
+    def _select_majority(self) -> list[Replica]:
+        local, *peers = self._replicas
+        peers.sort(key=lambda peer: (not self._is_timely(peer), self._write_counts[peer]))
+        return [local, *peers[: self.quorum_size - 1]]
 
     def _is_timely(self, replica: Replica) -> bool:
         return replica.is_reachable and replica not in self._late_large_writes
@@ -65,3 +92,14 @@ class QuorumWriter:
                     f"cannot store blob {name} on {self.quorum_size} masters: {'; '.join(map(str, failures))}"
                 )
             await asyncio.wait([task for task in writes if not task.done()], return_when=asyncio.FIRST_COMPLETED)
+
+
+async def _wait_for_success(writes: list[_WriteTask], timeout: float) -> bool:
+    """Return whether all `writes` succeed within `timeout`, as soon as that is known."""
+    deadline = get_time() + timeout
+    while not any(task.done() and task.result() for task in writes):
+        if not (pending := [task for task in writes if not task.done()]):
+            return True
+        if not (await asyncio.wait(pending, timeout=deadline - get_time(), return_when=asyncio.FIRST_COMPLETED))[0]:
+            break
+    return False

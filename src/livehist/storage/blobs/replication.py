@@ -2,9 +2,12 @@
 
 import asyncio
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from weakref import WeakValueDictionary
+
+from cachetools import TTLCache
 
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, UnavailableError
 from livehist.model.blob_messages import CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
@@ -22,10 +25,12 @@ from livehist.storage.blobs.replica import RemoteBlobStore, Replica, count_local
 from livehist.storage.blobs.replica_reads import read_from_any_replica
 from livehist.storage.interface import BlobStore
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import map_bounded
+from livehist.tasks import get_time, map_bounded
 from livehist.transport.interface import Network, Reply, Request
 
 MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.
+MAX_UNCONTENDED_WRITES = 2  # Of large blobs.
+REPAIR_DELAY_SECONDS = 15.0  # For a temporary blob that only a majority has.
 MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
 MAX_WRITES_PER_OWNER = 16
 MAX_READS_PER_OWNER = 8
@@ -69,7 +74,10 @@ class ReplicatedBlobStore:
             Replica(peer, RemoteBlobStore(network, peer)) for peer in dict.fromkeys(master_addresses) if peer != address
         ]
         self._writer = QuorumWriter(self._local, self._peers)
-        self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(1, len(self._peers)))
+        self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(2, len(self._peers)))
+        self._large_write_count = 0  # With those that wait for a permit.
+        self.deferred_names: TTLCache[str, None] = TTLCache(math.inf, REPAIR_DELAY_SECONDS, get_time)
+        self._all_copies_until = -math.inf
         self._small_write_permits = asyncio.Semaphore(MAX_SMALL_WRITES)
         self._permits_by_owner: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
         self._unwritten_bytes = 0
@@ -86,31 +94,44 @@ class ReplicatedBlobStore:
         byte_counts = sorted(replica.available_bytes for replica in self.replicas)
         return max(0, byte_counts[-self.quorum_size] - self._unwritten_bytes)
 
-    async def put(self, owner: str, content: Sequence[Buffer]) -> str:
+    async def put(self, owner: str, content: Sequence[Buffer], is_temporary: bool = False) -> str:
         """Store the concatenation of `content` on a majority and return its name, or raise `UnavailableError`.
 
         The caller must not mutate `content` afterwards. The blob is not collected before `release`.
+        While the links are busy, a blob that `is_temporary` gets its other copies only if it is not replaced soon.
         """
         byte_count = count_bytes(content)
         self._unwritten_bytes += byte_count
         try:
             async with self._permits_by_owner.setdefault(owner, asyncio.Semaphore(MAX_WRITES_PER_OWNER)):
-                return await self._write_blob(owner, content)
+                return await self._write_blob(owner, content, is_temporary)
         finally:
             self._unwritten_bytes -= byte_count
 
-    async def _write_blob(self, owner: str, content: Sequence[Buffer]) -> str:
+    async def _write_blob(self, owner: str, content: Sequence[Buffer], is_temporary: bool) -> str:
         properties = BlobProperties(self._term, count_bytes(content), await hash_content(content))
         name = format_blob_name(owner, next(self._indices), properties)
         self._unreleased_names.add(name)
         is_large = properties.byte_count > SMALL_BLOB_BYTES
+        self._large_write_count += is_large
         try:
             async with self._large_write_permits if is_large else self._small_write_permits:
-                await self._writer.write_blob(name, content)
+                is_contended = is_large and self._large_write_count > MAX_UNCONTENDED_WRITES
+                prefers_majority = is_temporary and is_contended and get_time() >= self._all_copies_until
+                await self._writer.write_blob(name, content, prefers_majority)
         except BaseException:
             self.release(name)
             raise
+        finally:
+            self._large_write_count -= is_large
+        if prefers_majority:
+            self.deferred_names[name] = None
         return name
+
+    def require_all_copies(self) -> None:
+        """While this is repeated, temporary blobs go to every master too."""
+        self._all_copies_until = get_time() + REPAIR_DELAY_SECONDS
+        self.deferred_names.clear()
 
     def release(self, name: str) -> None:
         """Declare that the blob is now among the referenced names, or will never be."""
