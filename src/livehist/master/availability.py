@@ -63,7 +63,7 @@ class Availability:
         self._failed_chunks = BitMap()
         self._chunks_with_friends = BitMap()  # Failed ones. The cause may be one site's link to a friend.
         self._unfinished_count = self._worker_count = 0
-        self._usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
+        self.usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
         self._has_retried_sites = False
         self._crash_sites: defaultdict[int, list[str]] = defaultdict(list)  # By chunk: the site of each crash.
@@ -235,7 +235,7 @@ class Availability:
         return tuple(
             replica
             for replica in chunk.file.replicas
-            if chunk.index in self._usable_by_replica[replica]
+            if chunk.index in self.usable_by_replica[replica]
             if replica not in self._excluded or chunk.index not in self._excluded[replica][site]
         )
 
@@ -296,9 +296,9 @@ class Availability:
             excluded_by_site[name] = readable - (self._unite_chunks(usable_here, reachable) if exclusions else readable)
         self.readable = (self.readable - chunks) | readable
         if chunks is self._plan.all_chunks:
-            self._usable_by_replica, self.local_by_site, self.excluded_by_site = usable, local_by_site, excluded_by_site
+            self.usable_by_replica, self.local_by_site, self.excluded_by_site = usable, local_by_site, excluded_by_site
         else:
-            _replace_chunks(self._usable_by_replica, chunks, usable)
+            _replace_chunks(self.usable_by_replica, chunks, usable)
             _replace_chunks(self.local_by_site, chunks, local_by_site)
             _replace_chunks(self.excluded_by_site, chunks, excluded_by_site)
         self._exclude_crashed_chunks(readers)

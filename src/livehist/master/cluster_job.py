@@ -14,6 +14,7 @@ from livehist.model.subchunks import Division, find_division, select_subchunks
 from livehist.scheduling.deliveries import DeliveryTimes
 from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
+from livehist.scheduling.replicas import ReplicaBalancer
 
 _EMPTY_PLAN = ChunkPlan({})
 
@@ -32,6 +33,7 @@ class ClusterJob(PlannedJob):
         self.availability = Availability(self.plan)
         self.costs = AnalysisCosts()
         self.deliveries = DeliveryTimes()
+        self.replicas = ReplicaBalancer(self)
         self.times = JobTimes()
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.

@@ -27,9 +27,9 @@ from livehist.model.job_reports import JobReport
 from livehist.model.members import Member
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.grants import concentrate_grant, select_grant
 from livehist.scheduling.history import CostHistory
-from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 
@@ -237,6 +237,7 @@ class MasterMachine(Parent[ClusterJob]):
     def _apply_events(self, job: ClusterJob, site: Child, events: JobEvents, now: float) -> None:
         job.usage.add(events.usage)
         job.times.record_events(events)
+        job.replicas.speeds.record_progress(site.name, events.progress_by_worker)
         self._priorities.charge_user(job, events.active_seconds)
         if events.weight or events.has_lost_attempt:  # That worker may have started the job, and may return.
             job.startup_errors = StartupErrors()
@@ -308,7 +309,8 @@ class MasterMachine(Parent[ClusterJob]):
         for site in sites:
             site.excluded = job.availability.excluded_by_site[site.name]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
-        _, duplicates = self._planner.plan_job(job, sites, readable, overdue_by_site, now)
+        job.replicas.set_roots(self.children, job.availability.usable_by_replica)
+        _, duplicates = self._planner.plan_job(job, sites, readable, overdue_by_site, now, job.replicas)
         if job.estimator.estimate.is_measured:
             job.finish_seconds = max((site.finish_seconds for site in sites), default=math.inf)
         job.deliveries.update_paused_sites(sites)

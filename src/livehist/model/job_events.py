@@ -33,6 +33,7 @@ class JobEvents(Struct, array_like=True):
     `active_seconds` is all slot time, that of unfinished runs included. `slowest_file` is (seconds of a chunk, name).
     `cost_factors` has, by file name, the multiple of its estimate that a costly chunk took.
     `has_lost_attempt` says that a worker was lost which had not failed to start the job, and held a chunk of it.
+    A sub-master adds `progress_by_worker`: each worker's part of `weight`, and of `active_seconds` without start-up.
     """
 
     job_id: str
@@ -51,6 +52,7 @@ class JobEvents(Struct, array_like=True):
     slowest_file: tuple[float, str] = (0.0, "")
     has_lost_attempt: bool = False
     profile: Profile | None = None
+    progress_by_worker: dict[str, tuple[int, float]] = {}
 
     def add_waiting(self, reason: WaitReason, seconds: float) -> None:
         if seconds > 0:
@@ -68,6 +70,9 @@ class JobEvents(Struct, array_like=True):
         self.slowest_file = max(self.slowest_file, other.slowest_file)
         self.cross_site_waits += other.cross_site_waits
         self.active_seconds += other.active_seconds
+        for worker, (weight, seconds) in other.progress_by_worker.items():
+            previous_weight, previous_seconds = self.progress_by_worker.get(worker, (0, 0.0))
+            self.progress_by_worker[worker] = previous_weight + weight, previous_seconds + seconds
         self.cost_factors |= other.cost_factors
         self.is_slow_by_root |= other.is_slow_by_root
         if other.profile is not None:

@@ -8,6 +8,7 @@ class Backlog(Struct, array_like=True):
     """What a parent needs to balance a job between its children. The bitmaps are subsets of `JobReport.working`.
 
     `queued` chunks are unstarted. The others need about `started_seconds` more slot time.
+    `stalled` are the `overdue` chunks whose executor has stopped computing, although it waits for no other node.
     `startup_error` is set for a while after the site's workers have failed to start the job. See `StartupFailures`.
     """
 
@@ -17,6 +18,7 @@ class Backlog(Struct, array_like=True):
     startup_error: str | None = None
     slow_roots: list[str] = []
     unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `JobDirective.claimed`.
+    stalled: BitMap | None = None
 
 
 class JobReport(Struct, array_like=True):

@@ -48,6 +48,7 @@ class Run:
     started_at: float
     active_seconds: float = 0.0  # Without suspensions.
     cpu_seconds: float = 0.0
+    progress_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` last grew.
     selected_at: float = 0.0
     rival_priority: float = 0.0
     is_suspended: bool = False
@@ -57,6 +58,16 @@ class Run:
     @property
     def indexes(self) -> BitMap:
         return BitMap([chunk.index for chunk in self.chunks])
+
+    @property
+    def has_stopped_computing(self) -> bool:
+        is_idle = self.is_suspended or self.active_seconds - self.progress_seconds > constants.GRACE_SECONDS
+        return is_idle and not self.packet.assignment.servers
+
+    def record_cpu_seconds(self, cpu_seconds: float) -> None:
+        if cpu_seconds > self.cpu_seconds:
+            self.progress_seconds = self.active_seconds
+        self.cpu_seconds = cpu_seconds
 
     def estimate_seconds(self) -> float:
         return sum(map(self.packet.compute_cost, self.chunks)) * self.queue.estimator.estimate.seconds_per_weight
@@ -198,9 +209,11 @@ class ChunkQueue:
     def build_backlog(self, now: float) -> Backlog:
         preparation_seconds = 0.0 if self.preparing_since is None else now - self.preparing_since
         delay_seconds = max(0.0, preparation_seconds - constants.ENVIRONMENT_GRACE_SECONDS) * len(self.queued)
+        overdue_runs = [run for run in self.runs if run.is_overdue(now)]
         return Backlog(
             queued=self.queued.copy(),
-            overdue=BitMap().union(*(run.indexes for run in self.runs if run.is_overdue(now))),
+            overdue=BitMap().union(*(run.indexes for run in overdue_runs)),
+            stalled=BitMap().union(*(run.indexes for run in overdue_runs if run.has_stopped_computing)) or None,
             started_seconds=delay_seconds + sum(run.estimate_remaining_seconds() for run in self.runs),
         )
 

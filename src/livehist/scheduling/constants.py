@@ -45,6 +45,14 @@ MAX_CACHED_FRACTION = 0.25  # Of the column caches. A job that reads more would 
 PARTNER_COUNT = 3  # Per storage root and site. A root with more than one worker's part of a job has more.
 MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node too little time.
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
+CPU_BOUND_READER_FACTOR = 4  # Raises that limit if the readers spend most of their time computing.
 SATURATED_JOB_COUNT = 12  # A child with more jobs will not become idle, so balancing gains nothing.
 PLANS_PER_FINISH_TIME = 8
 MAX_PLAN_INTERVAL_SECONDS = 0.4  # It grows with the cost of a plan at a large site.
+
+# The choice among replicas at different sites.
+BALANCINGS_PER_FINISH_TIME = 16
+REPLICA_TOLERANCE = 0.03  # A granted chunk moves only if that lowers its worker's finish time by this fraction.
+MIN_TRANSFER_RATIO = 0.05  # Of a chunk's processing time. A local replica is preferred even if transfers are free.
+SPEED_HISTORY_RUNS = 12  # Per slot.
+SPEED_PRIOR_CHUNKS = 1.5  # A worker's estimate begins with this many chunks at its site's rate.

@@ -9,9 +9,9 @@ from typing import NamedTuple
 from pyroaring import BitMap
 
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.estimator import is_slow
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.placement import Candidate
 
 
 @dataclass(slots=True)

@@ -7,7 +7,6 @@ import itertools
 import math
 import statistics
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
 from operator import attrgetter, or_
 from typing import TypeVar
 
@@ -16,8 +15,10 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.chunk_table import MAX_EXAMINED_CHUNKS
 from livehist.scheduling.job import PlannedJob
+from livehist.scheduling.replicas import ReplicaBalancer
 
 MIN_STEP_LIMIT = 20
 
@@ -27,50 +28,14 @@ T = TypeVar("T", float, Floats)
 _get_finish_seconds = attrgetter("finish_seconds")
 
 
-@dataclass(slots=True, eq=False)
-class Candidate:
-    """A child that can run a job. It reads the chunks in `local` without another child's help.
-
-    It is a partner of the children that store the chunks in `nearby`. It must not get the chunks in `excluded`.
-    `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
-    `Placement` sets the later fields. `load` counts the other jobs that keep it busy. `contention` is the slot time
-    that they would get there per second of this job's.
-    """
-
-    name: str
-    slot_count: int
-    local: BitMap
-    nearby: BitMap
-    delay_seconds: float = 0.0
-    is_responsive: bool = True
-    excluded: BitMap = field(default_factory=BitMap)
-    load: float = 0.0
-    contention: float = 0.0
-    slowdown: float = 1.0
-    planned: BitMap = field(default_factory=BitMap)
-    started: BitMap = field(default_factory=BitMap)
-    slot_seconds: float = 0.0
-    finish_seconds: float = 0.0
-
-    @property
-    def slot_share(self) -> float:
-        return self.slot_count / (1 + self.contention)
-
-    @property
-    def is_slow(self) -> bool:
-        return self.slowdown > constants.SLOWDOWN_FACTOR
-
-    def add_slot_seconds(self, seconds: float) -> None:
-        self.slot_seconds = max(0.0, self.slot_seconds + seconds)
-        self.finish_seconds = self.delay_seconds + self.slot_seconds / self.slot_share
-
-
 class Placement:
     """One revision of the plan of `job`. Only the chunks in `readable` are planned."""
 
     def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, is_cross_site: bool) -> None:
         self.step_count = 0  # Attempts to move chunks.
         self._job = job
+        self._hosted, self._has_balanced_replicas = BitMap(), False  # See `ReplicaBalancer`.
+        self._local_only = BitMap()  # The overdue chunks that are duplicated only at another replica.
         self._candidates = candidates
         self._targets = [candidate for candidate in candidates if candidate.is_responsive]
         self._move_seconds = constants.SITE_MOVE_SECONDS if is_cross_site else constants.WORKER_MOVE_SECONDS
@@ -93,11 +58,22 @@ class Placement:
             self._read_seconds_per_weight += job.estimator.cross_site_wait_seconds * chunks_per_weight
         if not estimate.is_measured:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
+        self._is_cpu_bound = self._seconds_per_weight > constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight
+        # Whatever slows a machine's executors slows its file service too, so it then gains nothing by serving a chunk.
+        self._is_serving_costlier = (
+            estimate.is_measured and self._transfer_seconds_per_weight > self._seconds_per_weight
+        )
 
-    def update_plan(self, max_step_count: int = MIN_STEP_LIMIT) -> None:
+    def update_plan(
+        self, max_step_count: int = MIN_STEP_LIMIT, replicas: ReplicaBalancer | None = None, now: float = 0.0
+    ) -> None:
         job = self._job
         if unplanned := self._restore_plan():
             self._place_chunks(unplanned)
+        if replicas is not None:
+            if now >= replicas.due_at or unplanned:
+                self._balance_replicas(replicas, now)
+            self._hosted = BitMap() if self._is_cpu_bound else replicas.hosted
         self._balance_candidates(max_step_count)
         job.planned.clear()
         job.planned.update((item.name, item.planned | item.started) for item in self._candidates)
@@ -111,6 +87,8 @@ class Placement:
         healthy one can ever take. An idle candidate has no run that could show its recovery.
         """
         job = self._job
+        if self._is_serving_costlier:
+            self._local_only = overdue.difference(BitMap(), *map(self._select_stalled_chunks, self._candidates))
         targets = [item for item in self._targets if allows_busy or (not item.is_slow and item.contention < 1)]
         healthy_targets = [item for item in targets if not self._is_impaired(item)]
         for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
@@ -127,7 +105,16 @@ class Placement:
 
     def _select_duplicable_chunks(self, target: Candidate, chunks: BitMap) -> BitMap:
         holder = self._job.ledger.holders.get(target.name)
-        return (chunks if holder is None else chunks - holder.held) - target.excluded
+        return (
+            (chunks if holder is None else chunks - holder.held) - target.excluded - (self._local_only - target.local)
+        )
+
+    def _select_stalled_chunks(self, candidate: Candidate) -> BitMap:
+        return (
+            (self._job.get_backlog(candidate.name).stalled or BitMap())
+            if candidate.is_responsive
+            else candidate.started
+        )
 
     def _estimate_from_started_chunks(self) -> float:
         """Before any chunk has finished, the time for which the first ones have run is the only evidence."""
@@ -152,7 +139,9 @@ class Placement:
         served = job.non_local & self._unstarted
         for candidate in self._candidates:
             serving_seconds = job.table.sum_weights(served & candidate.local) * self._transfer_seconds_per_weight
-            candidate.add_slot_seconds(job.get_backlog(candidate.name).started_seconds + serving_seconds)
+            candidate.add_slot_seconds(
+                job.get_backlog(candidate.name).started_seconds + serving_seconds * candidate.slowdown
+            )
         return unplanned
 
     def _place_chunks(self, chunks: BitMap) -> None:
@@ -186,6 +175,13 @@ class Placement:
                 self._add_chunks(candidate, self._job.table.select_affine(optional, candidate.name, weight))
                 shared -= candidate.planned
 
+    def _balance_replicas(self, replicas: ReplicaBalancer, now: float) -> None:
+        self._has_balanced_replicas = True
+        for source, target, chunks in replicas.list_moves(self._candidates, now):
+            source.planned -= chunks
+            source.add_slot_seconds(-self._estimate_slot_seconds(source, chunks))
+            self._add_chunks(target, chunks)
+
     def _balance_candidates(self, max_step_count: int) -> None:
         """Move chunks away from the candidate that finishes last, until no move gains time."""
         sources = [candidate for candidate in self._candidates if candidate.planned]
@@ -213,12 +209,16 @@ class Placement:
             ]
             if target := min(targets, key=self._rank_target, default=None):
                 yield target, source.planned & get_chunks(target)
-        is_cpu_bound = self._seconds_per_weight > constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight
-        if earliest is not source and (self._is_impaired(source) or (is_cpu_bound and earliest.contention < 1)):
+        if earliest is not source and (self._is_impaired(source) or (self._is_cpu_bound and earliest.contention < 1)):
             yield earliest, source.planned
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
+        if self._hosted and not self._is_impaired(
+            source
+        ):  # A site's total says little about the worker that would get them.
+            hosted = self._hosted & source.local
+            chunks = chunks - (hosted & target.local if self._has_balanced_replicas else hosted)
         if not (chunks := chunks - target.excluded):
             return False
         job, is_local = self._job, chunks.issubset(target.local)
@@ -229,7 +229,7 @@ class Placement:
         if not is_local:
             # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
             target_rate += self._read_seconds_per_weight
-            saved_rate -= self._transfer_seconds_per_weight
+            saved_rate -= self._transfer_seconds_per_weight * (1.0 if self._is_serving_costlier else source.slowdown)
             link_rate = self._link_seconds_per_weight
             penalty += 0.0 if self._expects_hits else min(1.0, target.contention)
             max_count = self._count_allowed_reads(source, target)
@@ -265,9 +265,14 @@ class Placement:
     def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
+        if self._is_serving_costlier and source.is_responsive and not self._select_stalled_chunks(source):
+            return 0
         if self._is_impaired(source):
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
-            return max(0, constants.MAX_READERS_PER_STALLED_SLOT * source.slot_count - len(served))
+            reader_count = 1 if self._is_serving_costlier else constants.MAX_READERS_PER_STALLED_SLOT
+            if self._is_cpu_bound and not self._select_stalled_chunks(source):  # Its readers mostly compute.
+                reader_count *= constants.CPU_BOUND_READER_FACTOR
+            return max(0, reader_count * source.slot_count - len(served))
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))

@@ -9,8 +9,10 @@ from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.placement import Candidate, Placement
+from livehist.scheduling.placement import Placement
+from livehist.scheduling.replicas import ReplicaBalancer
 
 # Pulls wait while jobs are planned. The unit is the time to examine one child, about 20 microseconds.
 BUDGET_PER_TICK = 200
@@ -96,6 +98,7 @@ class Planner(Generic[J]):
         readable: BitMap,
         overdue_by_child: Mapping[str, BitMap],
         now: float,
+        replicas: ReplicaBalancer | None = None,
     ) -> Stragglers:
         """Update `job.planned` and `job.recalled`."""
         for candidate in candidates:
@@ -105,7 +108,8 @@ class Planner(Generic[J]):
                 candidate.load += min(1.0, seconds / BUSY_SECONDS)
                 candidate.contention += min(seconds / own_seconds, other.priority / job.priority)
         placement = Placement(job, candidates, readable, self._is_cross_site)
-        placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)))
+        placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)), replicas, now)
+        self._budget -= 0 if replicas is None else replicas.take_cost()
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
         for candidate in candidates:
             if candidate.slot_seconds:

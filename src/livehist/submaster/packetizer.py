@@ -17,8 +17,8 @@ from livehist.model.job_reports import JobReport
 from livehist.model.members import Member
 from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.packets import PacketScheduler
-from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
@@ -125,6 +125,7 @@ class Packetizer(OutputCollector):
     def _apply_events(self, job: SiteJob, worker: Child, events: JobEvents, now: float) -> None:
         events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
         job.withheld_seconds = 0.0
+        events.progress_by_worker = {worker.name: (events.weight, events.active_seconds - events.usage.startup_seconds)}
         if events.weight and not job.estimator.has_samples:
             expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3

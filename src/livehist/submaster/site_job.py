@@ -61,9 +61,11 @@ class SiteJob(PlannedJob):
         backlogs = [holder.reported.backlog for holder in holders if holder.reported.backlog]
         queued = [backlog.queued for backlog in backlogs if backlog.queued]
         queued += [chunks for holder in holders for _, chunks in holder.unconfirmed]
+        overdue = (self.overdue & self.ledger.owned) - self.ledger.claimed - self.ledger.received
         return Backlog(
             queued=(self.ledger.pending.union(*queued) & self.ledger.owned) - self.ledger.duplicated,
-            overdue=(self.overdue & self.ledger.owned) - self.ledger.claimed - self.ledger.received,
+            overdue=overdue,
+            stalled=overdue & BitMap().union(*(backlog.stalled for backlog in backlogs if backlog.stalled)) or None,
             started_seconds=sum(backlog.started_seconds for backlog in backlogs),
             slow_roots=list(self.slow_roots),
         )

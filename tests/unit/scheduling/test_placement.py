@@ -5,8 +5,8 @@ from livehist.model.job_directives import Estimate
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import Usage
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, build_job
 

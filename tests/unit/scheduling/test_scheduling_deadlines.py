@@ -8,9 +8,9 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import QueryOptions, Usage
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.constants import STALL_TIMEOUT_SECONDS
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
 from livehist.scheduling.priorities import Priorities
 from tests.unit.scheduling_fakes import FakeChild, build_job, build_member, deliver_directives

@@ -8,8 +8,8 @@ from pyroaring import BitMap
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import Usage
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.constants import STALL_TIMEOUT_SECONDS
-from livehist.scheduling.placement import Candidate
 from livehist.scheduling.planner import Planner
 from tests.unit.derived_fakes import FakeStores
 from tests.unit.master.test_publication import create_publication

@@ -1,0 +1,22 @@
+"""Scans in virtual time, on workers whose speed applies to their file service too. Each result is checked."""
+
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.virtual_cluster import simulate_query
+from benchmarks.virtual_faults import SCAN
+
+SMALL_SCAN = replace(SCAN, workers_per_site=3, file_count=540, result_bytes=0)
+
+
+@pytest.mark.parametrize("changes", [{"throttled_fraction": 0.1}, {"last_site_speed": 0.7}, {"has_slow_disk": True}])
+def test_replicas_relieve_slow_machines_without_reads_from_them(changes):
+    outcome = simulate_query(replace(SMALL_SCAN, **changes), seed=0)
+    assert outcome.seconds < 1.2 * outcome.ideal_seconds
+    assert outcome.usage.node_bytes > 0.99 * outcome.byte_count
+
+
+def test_slow_worker_processes_its_unreplicated_files_if_sending_them_costs_more():
+    outcome = simulate_query(replace(SMALL_SCAN, file_count=180, throttled_fraction=0.1, replica_fraction=0), seed=0)
+    assert outcome.usage.node_bytes > 0.99 * outcome.byte_count
