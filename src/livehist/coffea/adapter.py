@@ -11,11 +11,8 @@ from coffea.nanoevents import NanoAODSchema
 from coffea.nanoevents.util import key_to_tuple
 from coffea.processor import ProcessorABC
 
-from livehist.coffea.accumulators import mark_coffea_merges
 from livehist.coffea.errors import ExceptionClasses, is_caused_by
-from livehist.coffea.nanoevents import build_nanoevents
 from livehist.errors import InvalidRequestError
-from livehist.events.lazy_events import get_chunk_columns
 from livehist.model.failures import SkippedChunkError
 from livehist.model.files import FileRecord
 
@@ -130,6 +127,11 @@ class ProcessorAnalysis:
         self._skipped_classes = skipped_classes
 
     def __call__(self, events: Any) -> Any:
+        # Imported here because only executors need the readers, which take a second to load their kernels.
+        from livehist.coffea.accumulators import mark_coffea_merges
+        from livehist.coffea.nanoevents import build_nanoevents
+        from livehist.events.lazy_events import get_chunk_columns
+
         if (columns := get_chunk_columns(events)) is None:
             raise TypeError("ProcessorAnalysis requires the unmodified events of a chunk")
         metadata = events.metadata | {"fileuuid": str(compute_file_uuid(columns.file))}

@@ -27,9 +27,7 @@ from livehist.executor.call_timing import measure_call_cost
 from livehist.executor.console import ConsoleInput, debug_error
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.loader import AnalysisLoader
-from livehist.executor.probes.prefilled_state import PrefilledStateGuard
-from livehist.executor.probes.seed_guard import SeedGuard
-from livehist.executor.probes.stored_numbers import RunRange, StoredNumberGuard
+from livehist.executor.probes.state_probes import StateProbes
 from livehist.executor.profiler import Profiler
 from livehist.executor.protocol import (
     ENVIRONMENT_FILE,
@@ -48,7 +46,7 @@ from livehist.executor.protocol import (
 from livehist.executor.read_limit import ReadLimit, WrapMonitor
 from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
-from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored, discard_printed_text
+from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
 from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
@@ -80,12 +78,6 @@ def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
         "entrystart": chunk.start,
         "entrystop": chunk.stop,
     }
-
-
-def _repeat_call(run_chunk: Callable[[], Any], reset_state: Callable[[], None]) -> Any:
-    with discard_printed_text():
-        reset_state()
-        return run_chunk()
 
 
 @contextmanager
@@ -132,9 +124,7 @@ class Executor:
             code_directory, environment, self._working_directory, library_objects, assignment.has_client_secret
         )
         self._input_guard = self._loader.input_guard
-        self._state_guard = PrefilledStateGuard(self._loader)
-        self._seed_guard = SeedGuard(self._loader)
-        self._number_guard = StoredNumberGuard(self._loader)
+        self._probes = StateProbes(self._loader)
         self._read_channel = ReadChannel(read_channel)
         self._sources: RunSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
@@ -386,7 +376,7 @@ class Executor:
             ):
                 if channel is None:
                     return run_chunk()
-                value = self._run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)
+                value = self._probes.run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
@@ -395,25 +385,6 @@ class Executor:
                 derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)
             self._working_directory.check_files()
             return value
-
-    def _run_checked_call(
-        self,
-        part: Chunk,
-        run_chunk: Callable[[], Any],
-        reset_state: Callable[[], None],
-        iter_half_calls: Callable[[], Iterator[Callable[[], Any]]],
-        run_range: RunRange,
-    ) -> Any:
-        """Return the outputs of a call from the initial state, after the checks that may repeat it."""
-        value = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls())
-        needs_repetition = self._loader.has_used_stale_code()
-        if part.stop - part.start > 1:
-            needs_repetition |= self._seed_guard.check_seeds(part.dataset, run_chunk, iter_half_calls())
-        if needs_repetition:
-            value = _repeat_call(run_chunk, reset_state)
-        if part.stop - part.start > 1 and self._number_guard.check_numbers(part, run_range):
-            value = _repeat_call(run_chunk, reset_state)
-        return self._state_guard.check_lazy_variables(part.dataset, run_chunk, reset_state, value)
 
     def _log_chunk_start(self, job: Job, chunk: Chunk) -> None:
         if self._log_descriptor is None or job.combination is not None:

@@ -27,7 +27,14 @@ TEMPORARY_DIRECTORY = "tmp"
 
 # Each set of these that an analysis uses gets a template. Templates run unconfined, so they import nothing else.
 MODULES_BY_LIBRARY = {
-    "coffea": ("coffea.nanoevents.methods.nanoaod", "coffea.processor", "coffea.analysis_tools", "livehist.coffea"),
+    "coffea": (
+        "coffea.nanoevents.methods.nanoaod",
+        "coffea.processor",
+        "coffea.analysis_tools",
+        "livehist.coffea",
+        "livehist.coffea.accumulators",
+        "livehist.coffea.nanoevents",
+    ),
     # These compile numba functions when they are imported, for up to 5 s.
     **{f"coffea.{name}_tools": (f"coffea.{name}_tools",) for name in ("btag", "jetmet", "lookup", "lumi")},
     "correctionlib": ("correctionlib.highlevel",),

@@ -78,6 +78,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     omits_empty_files: bool = False
     partition_types: PartitionTypes = PartitionTypes()
     empty_file_share: float = 1.0
+    is_probed: bool = True  # It stands for its data set in the checks of the analysis's state.
     has_failed_slowly: bool = False  # An earlier attempt has waited long for its storage.
     cluster_boundaries: tuple[int, ...] = ()
 
@@ -320,6 +321,7 @@ class ChunkPlan:
             self._ranks = np.argsort(np.concatenate(positions), kind="stable")
             has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
         self._rows, self._has_moments = rows[self._ranks], (has_moments & (rows[:, 3] > 0))[self._ranks]
+        self._probed_indexes = self._select_probed_chunks()
         self._ranks *= RANKS_PER_CHUNK if version >= FIRST_DIVISIBLE_PLAN_VERSION else 1
         self._subchunk_rows = _SubchunkRows()
         self._needs_narrowing = any(file.friends or file.entries for file in self._files)
@@ -327,6 +329,13 @@ class ChunkPlan:
         self.all_chunks = BitMap(range(len(rows)))
         self.chunks_by_replica = self._group_chunks(self.all_chunks, self._get_replicas)
         self.total_event_count = self.count_events(self.all_chunks)
+
+    def _select_probed_chunks(self) -> set[int]:
+        """Return the largest of each data set's first chunks, which are those with moments."""
+        candidates = np.flatnonzero(self._has_moments | (self._version == 1))[::-1]
+        candidates = candidates[np.argsort(self._rows[candidates, 3], kind="stable")]
+        datasets = map(self._datasets.__getitem__, self._rows[candidates, 0].tolist())
+        return set(dict(zip(datasets, candidates.tolist(), strict=True)).values())
 
     @cached_property
     def chunks(self) -> list[Chunk]:
@@ -369,7 +378,7 @@ class ChunkPlan:
 
     def __setstate__(self, state: dict[str, object]) -> None:
         """The plan in a view that an earlier release has pickled lacks some attributes."""
-        self.shared_files, self._empty_file_shares = frozenset(), {}
+        self.shared_files, self._empty_file_shares, self._probed_indexes = frozenset(), {}, set()
         self._partition_types, self._has_large_files = defaultdict(PartitionTypes), False
         vars(self).update(state)
 
@@ -386,7 +395,8 @@ class ChunkPlan:
         omissions = map(self._datasets_with_omissions.__contains__, datasets)
         types = map(self._partition_types.__getitem__, datasets)
         shares = map(self._empty_file_shares.get, datasets, itertools.repeat(1.0))
-        chunks = map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares)
+        probes = map(self._probed_indexes.__contains__, indexes)
+        chunks = map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares, probes)
         return list(map(_add_cluster_boundaries, chunks) if self._has_large_files else chunks)
 
     def find_chunk(self, index: int) -> Chunk | None:

@@ -228,17 +228,25 @@ class PrefilledStateGuard:
         self._probed_datasets: set[str] = set()
 
     def run_analysis(
-        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], half_calls: Iterable[Callable[[], Any]]
+        self,
+        run_chunk: Callable[[], Any],
+        reset_state: Callable[[], None],
+        half_calls: Iterable[Callable[[], Any]],
+        is_trusted: bool,
     ) -> Any:
         """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state.
 
-        Each of `half_calls` resets the state and runs the analysis on one half of the chunk.
+        Each of `half_calls` resets the state and runs the analysis on one half of the chunk. With `is_trusted`, only an
+        accumulator is probed, and other state is accepted.
         """
         outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
         self._check_returned_containers(outputs)
         if name_by_entry := self._find_entries():
+            output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)}
+            others = {entry: name for entry, name in name_by_entry.items() if not _is_accumulator(*entry, output_ids)}
+            self._accepted_names.update(others.values() if is_trusted else ())
             with discard_printed_text():
-                if self._accept_settings(name_by_entry, outputs, half_calls):
+                if not is_trusted and self._accept_settings(others, half_calls):
                     reset_state()
                     outputs = run_chunk()
                 if names := set(self._find_entries().values()):
@@ -301,15 +309,13 @@ class PrefilledStateGuard:
             return None
         return None if variable.record.owner.get(variable.name) is variable.initial_value else digests
 
-    def _accept_settings(
-        self, name_by_entry: dict[_Entry, str], outputs: Any, half_calls: Iterable[Callable[[], Any]]
-    ) -> bool:
+    def _accept_settings(self, name_by_entry: dict[_Entry, str], half_calls: Iterable[Callable[[], Any]]) -> bool:
         """Accept the attributes that get one value whatever the events. Return whether that took further calls."""
-        origins, output_ids = self._loader.snapshot.origins, {id(value) for _, value, _ in _iter_output_nodes(outputs)}
+        origins = self._loader.snapshot.origins
         settings = {
             (name, _compute_entry_digest(*entry))
             for entry, name in name_by_entry.items()
-            if origins[entry[0]] is StateOrigin.INSTANCE and not _is_accumulator(*entry, output_ids)
+            if origins[entry[0]] is StateOrigin.INSTANCE
         }
         if not settings:
             return False

@@ -28,7 +28,9 @@ class SeedGuard:
         self._loader = loader
         self._accepted_datasets: set[str] = set()
 
-    def check_seeds(self, dataset: str, run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]) -> bool:
+    def check_seeds(
+        self, dataset: str, run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]], is_trusted: bool
+    ) -> bool:
         """Check the call that has just ended. Return whether that took further calls, which modify its outputs."""
         seeds = take_explicit_seeds()
         if dataset in self._accepted_datasets or not (seeds or has_used_numba_generators()):
@@ -36,14 +38,14 @@ class SeedGuard:
         if not self._loader.has_changed_state():
             return False
         with discard_printed_text():
-            if self._repeats_stream(seeds, run_chunk, half_calls):
+            if not is_trusted and self._repeats_stream(seeds, run_chunk, half_calls):
                 raise AnalysisRefusedError(
                     "it seeds a random generator only in its first call, or from a count of its calls. Every chunk "
                     "is a first call, so all would get the same random numbers. Create the generator in the "
                     "constructor or at the top level, or create it without a seed."
                 )
         self._accepted_datasets.add(dataset)
-        return True
+        return not is_trusted
 
     def _repeats_stream(
         self, seeds: set[int], run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]

@@ -77,11 +77,14 @@ class _Probe:
         middle = (chunk.start + chunk.stop) // 2
         self._half, self._other_half = (chunk.start, middle), (middle, chunk.stop)
         self._overlap = chunk.start + 1, chunk.stop
-        if not (self._run_first_call(_FIRST_SEED) and loader.has_drawn_numbers()):
-            self._half, self._other_half, self._overlap = self._other_half, self._half, (chunk.start, chunk.stop)
 
     def find_stored_numbers(self) -> _Path | None:
         """Return an entry that depends on the first call's seed, that later calls use, and that none modifies."""
+        if not self._find_kept_entries(self._read_entries()):  # Every call replaces what the real one has stored.
+            return None
+        if not (self._run_first_call(_FIRST_SEED) and self._loader.has_drawn_numbers()):
+            self._half, self._other_half = self._other_half, self._half
+            self._overlap = self._other_half[0], self._half[1]
         if not (first := self._find_constants(_FIRST_SEED)):
             return None
         other = self._find_constants(_OTHER_SEED)
@@ -104,18 +107,22 @@ class _Probe:
         self._loader.reset_streams(_LATER_SEED)
         return self._run_range(*bounds)
 
-    def _find_constants(self, seed: bytes) -> dict[_Path, tuple[bytes, Any]]:
-        """Return the digest and value of each entry that a first call with `seed` stores, and later calls keep.
+    def _find_kept_entries(self, entries: Mapping[_Path, _Entry]) -> dict[_Path, _Entry]:
+        """Return those of the current `entries` that a later call does not assign.
 
-        One that every call assigns is not hashed: it may hold the events, all of whose columns that would read.
+        The others must not be hashed: they may hold the events, all of whose columns that would read.
         """
-        entries = self._run_first_call(seed)
         self._run_later_call(self._other_half)
-        digests = {
-            path: later.compute_digest()
+        return {
+            path: later
             for path, later in self._read_entries().items()
             if path in entries and _is_kept(entries[path], later, is_copy=path[1] is ALL_ENTRIES)
         }
+
+    def _find_constants(self, seed: bytes) -> dict[_Path, tuple[bytes, Any]]:
+        """Return the digest and value of each entry that a first call with `seed` stores, and later calls keep."""
+        kept_entries = self._find_kept_entries(self._run_first_call(seed))
+        digests = {path: entry.compute_digest() for path, entry in kept_entries.items()}
         if digests:
             self._run_later_call(self._half)
         return {
@@ -157,7 +164,7 @@ class StoredNumberGuard:
         self._loader = loader
         self._checked_datasets: set[str] = set()
 
-    def check_numbers(self, chunk: Chunk, run_range: RunRange) -> bool:
+    def check_numbers(self, chunk: Chunk, run_range: RunRange, is_trusted: bool) -> bool:
         """Check the call that has just ended. Return whether that took further calls, which modify its outputs.
 
         `run_range` runs the analysis on a range of entries, and keeps its state.
@@ -168,6 +175,8 @@ class StoredNumberGuard:
         ):
             return False
         self._checked_datasets.add(chunk.dataset)
+        if is_trusted:
+            return False
         try:
             with discard_printed_text(), loader.input_guard.forget_refusals():
                 path = _Probe(loader, chunk, run_range).find_stored_numbers()
