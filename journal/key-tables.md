@@ -35,6 +35,53 @@ Equal layouts merge by one addition, and a layout is validated once per process.
 level, so `{dataset: histograms}` keeps a bundle per data set. Decoding and merging 20 partials of 2,000 histograms takes a
 daemon 0.07 s, against 0.37 s for hist's own `+=`. Executors still spend about 85 µs on each histogram of a packet.
 
+## Histogram tables, which replaced the bundles
+
+Bundles merged only with byte-equal layouts. A result such as `{variable: {sample: Hist}}` has other samples in every
+partial, so each histogram became a node again at every hop: 20,000 of them cost the leader 11 to 13 CPU s in one query.
+
+| Option | Verdict |
+| --- | --- |
+| Keep several bundles side by side, one per layout | Not built. A run sums chunks of several samples, so the layouts multiply, and conflicts between them still need nodes. |
+| One table per dict | Not built. `{sample: {variable: {shift: Hist}}}` has thousands of small dicts. |
+| Light leaves in the tree, with the bins in one array | Not built. A commit walks the tree seven times, at 1 to 3 µs per entry each. |
+| Records as numpy columns | Not built. Paths would be fixed-width strings, and growing categories need a dict per histogram anyway. |
+| **A flat dict of immutable records by path, and an array per row length** | Chosen. A copy shares the records. One array per *schema* would cost a kernel call per variable. |
+| Dict subclasses that build a `Hist` on access | Not built. `type(outputs) is dict` would break, and a copy of a prototype is fast enough. |
+
+CPU seconds for two partials of 15,000 histograms of 50 weighted bins, whose sum has 20,000, on one core of a busy machine; single runs:
+
+| Step | Bundles | Table | With prototypes | Without garbage collections |
+| --- | --- | --- | --- | --- |
+| Convert one chunk's 15,000 in the executor | 1.2 to 1.3 | 1.1 to 1.2 | 0.8 | 0.3 |
+| Merge | 0.91 | 0.035 | | |
+| Copy the total | 0.35 | 0.005 | | |
+| Encode the total | 0.31 | 0.033 | | |
+| Decode the total | 0.20 | 0.060 | | |
+| Describe | 0.90 | 1.2 | 0.6, with cached axes | 0.24 |
+| Build the user's histograms | 2.2 | 2.0 | 1.0 | 0.45 |
+
+`Histogram.view` takes 20 µs for a `Weight` storage, nearly all in numpy's parser of buffer formats, whereas the pickled state of the C++
+object has the same bins after 1 µs. So a small histogram is converted through that state in both directions. Histograms with a growing
+axis still take the general path. Half of what remained was Python's garbage collector, which the client now pauses while it builds a view.
+
+End to end, 1,200 chunks of 100 histograms for 200 samples, on four workers that share three cores, in three alternating runs. The new
+figures include the change to merge processes, whose time counts towards the master's.
+
+| | Time, s | Longest gap between views, s | Master's CPU, s |
+| --- | --- | --- | --- |
+| 94c0d2c | 25.0, 29.9, 26.4 | 8.2, 8.9, 9.3 | 11.2, 12.9, 11.8 |
+| Tables | 13.1, 12.3, 9.0 | 2.4, 2.9, 1.8 | 3.9, 4.7, 2.1 |
+| Tables, 100,000 histograms from 3,000 chunks; one run | 27.6 | 4.4 | 7.4 |
+
+The target of 1.5 s of the master's CPU is missed. Its profile is flat: a third adds bins, whose rows move between packed segments; a quarter
+decodes and validates batches; the rest encodes, transfers and writes each commit's total.
+
+## Sparse histograms
+
+A `ChunkedHist` went through `to_hist`, and counted with every combination of its categories: 2 MB were refused as 6.5 GB. Its node already
+stored only filled rows, so it is now converted row by row, and counts with those. A `Hist` still counts densely, since its user gets it so.
+
 ## Export
 
 A dict of floats was filled into a category axis, which searches linearly. Assigning the bins instead takes 200,000 keys

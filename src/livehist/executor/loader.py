@@ -50,18 +50,9 @@ from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
+from livehist.system.garbage_collection import pause_garbage_collection
 
 _IMPORT_SEED = bytes(16)
-
-
-@contextmanager
-def _pause_garbage_collection() -> Iterator[None]:
-    """Loading allocates many objects and frees few, so each collection would traverse them in vain."""
-    gc.disable()
-    try:
-        yield
-    finally:
-        gc.enable()
 
 
 class AnalysisLoader:
@@ -178,7 +169,7 @@ class AnalysisLoader:
                 self._has_reported_reload = True
                 message = f"livehist: the analysis's modules are imported again for each chunk: {self.snapshot.problem}"
                 print(message, file=sys.stderr)
-            with _pause_garbage_collection():
+            with pause_garbage_collection():
                 self._load_analysis()
         self._prepare_call(keeps_changes=False)
 

@@ -8,6 +8,7 @@ import boost_histogram as bh
 import numpy as np
 
 from livehist.outputs.arrays.exact import ExactArray
+from livehist.outputs.conversion.prototypes import split_state
 from livehist.outputs.encoding.plain import encode_plain
 from livehist.outputs.kernels.calls import Floats, Rows
 from livehist.outputs.nodes.histogram import HistogramNode
@@ -19,10 +20,10 @@ _REMOVED = object()
 
 def _split_state(histogram: Any) -> tuple[object, Floats]:
     """Return a signature of everything that `convert_histogram` reads apart from the bins, and a flat copy of those."""
-    *axis_state, bins = histogram._hist.__getstate__()
+    signature, bins = split_state(histogram)
     try:
-        return (type(histogram), type(histogram._hist), pickle.dumps((vars(histogram), axis_state))), bins
-    except Exception:  # It has a user's transform.
+        return (signature, pickle.dumps(vars(histogram))), bins
+    except Exception:  # An attribute has a class that is local to a function.
         return object(), bins
 
 

@@ -40,7 +40,9 @@ class _MomentBuilder:
 
     def build_moments(self, value: Any) -> Any:
         """Return None if `value` has no histogram with moments."""
-        value = value.to_hist() if isinstance(value, ChunkedHist) else value
+        if isinstance(value, ChunkedHist):
+            counts = [*value.dense_view_shape, *(len(axis.known_keys) for axis in value.chunk_axes)]
+            return self._build_histogram(value.to_hist()) if math.prod(counts) <= MAX_HISTOGRAM_BIN_COUNT else None
         if isinstance(value, bh.Histogram):
             return self._build_histogram(value)
         moments = {}

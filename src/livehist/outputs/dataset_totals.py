@@ -2,7 +2,8 @@
 
 from livehist.errors import OutputError
 from livehist.outputs.nodes.key_table import MIN_TABLE_LENGTH
-from livehist.outputs.nodes.mapping import AnyNode, DictNode, encode_lookup_key
+from livehist.outputs.nodes.keys import encode_lookup_key
+from livehist.outputs.nodes.mapping import AnyNode, DictNode
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 

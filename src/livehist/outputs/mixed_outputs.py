@@ -8,6 +8,7 @@ import numpy as np
 from hist.chunked import ChunkedHist
 
 from livehist.model.scaling import Path, is_additive, is_histogram_list, list_key_parts
+from livehist.outputs.conversion.chunked_histograms import is_filled
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
 
 
@@ -30,8 +31,11 @@ def iter_mixed_paths(value: Any, dataset: str, other_datasets: Set[str], path: P
     """Yield the paths at which `value`, from a chunk of `dataset`, has contents under one of `other_datasets`."""
     if not other_datasets or dataset in (keys := list_key_parts(path)):
         return
-    value = value.to_hist() if isinstance(value, ChunkedHist) else value
-    if is_histogram_list(value) or isinstance(value, dict):
+    if isinstance(value, ChunkedHist):
+        filled_keys = (key for key, block in value.chunks.items() if is_filled(block))
+        if any(not other_datasets.isdisjoint([*keys, *key]) for key in filled_keys):
+            yield path
+    elif is_histogram_list(value) or isinstance(value, dict):
         for key, item in value.items() if isinstance(value, dict) else enumerate(value):
             yield from iter_mixed_paths(item, dataset, other_datasets, (*path, key))
     elif isinstance(value, bh.Histogram) and type(value).view is bh.Histogram.view:

@@ -20,7 +20,7 @@ from livehist.outputs.arrays.segmented import SegmentedArray
 from livehist.outputs.encoding.partial_codec import PartialFields, Splits, decode_partial, encode_partial
 from livehist.outputs.kernels.calls import PARAMETER_TYPES, load_kernel
 from livehist.outputs.kernels.object_code import KernelGroup
-from livehist.outputs.nodes.mapping import AnyNode, DictNode
+from livehist.outputs.nodes.mapping import DictNode
 from livehist.outputs.tree import Outputs
 
 
@@ -112,9 +112,10 @@ def _build_user_outputs(outputs: Outputs, plan: ChunkPlan) -> Any:
     return result
 
 
-def _count_segment_bytes(node: AnyNode | None) -> int:
+def _count_segment_bytes(node: object) -> int:
     if isinstance(node, DictNode):
-        children = [node.bundle.bins if node.bundle else None, *(entry.node for entry in node.entries.values())]
+        blocks = node.histograms.block_by_row_length.values() if node.histograms else ()
+        children = [*blocks, *(entry.node for entry in node.entries.values())]
         return sum(map(_count_segment_bytes, children))
     total = getattr(node, "total", None)
     return total.estimate_encoded_size() if isinstance(total, SegmentedArray) else 0

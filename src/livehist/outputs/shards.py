@@ -19,7 +19,9 @@ from livehist.outputs.arrays.segmented import MIN_SEGMENTED_LENGTH, WINDOW_LENGT
 from livehist.outputs.kernels.calls import Rows
 from livehist.outputs.nodes.base import ArrayNode, NoneNode
 from livehist.outputs.nodes.histogram import HistogramNode
+from livehist.outputs.nodes.histogram_table import BinBlock, HistogramTable, Path
 from livehist.outputs.nodes.mapping import AnyNode, DictNode
+from livehist.outputs.nodes.rows import KeyedRows, reserve_rows
 from livehist.outputs.nodes.sets import SetNode
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
@@ -63,11 +65,10 @@ def _split_node(node: AnyNode, shard_count: int, path_hash: int) -> Sequence[Any
 
 def _split_dict(node: DictNode, shard_count: int, path_hash: int) -> list[DictNode]:
     tables = node.table.split_keys(shard_count) if node.table else [None] * shard_count
-    shards = [replace(node, entries={}, table=table, bundle=None) for table in tables]
-    if node.bundle:
-        for index, bins in enumerate(_split_node(node.bundle.bins, shard_count, path_hash)):
-            if isinstance(bins, ArrayNode) and (bins.total.estimate_encoded_size() or index == path_hash % shard_count):
-                shards[index].bundle = replace(node.bundle, bins=bins)
+    shards = [replace(node, entries={}, table=table, histograms=None) for table in tables]
+    if node.histograms:
+        for shard, histograms in zip(shards, _split_histograms(node.histograms, shard_count), strict=True):
+            shard.histograms = histograms if histograms.records else None
     for key, entry in node.entries.items():
         is_required = node.kind == "histogram_list" or isinstance(entry.node, NoneNode)
         for shard, child in zip(
@@ -75,6 +76,23 @@ def _split_dict(node: DictNode, shard_count: int, path_hash: int) -> list[DictNo
         ):
             if is_required or not isinstance(child, NoneNode):
                 shard.entries[key] = replace(entry, node=child)
+    return shards
+
+
+def _split_histograms(table: HistogramTable, shard_count: int) -> list[HistogramTable]:
+    """Give each histogram to one shard."""
+    paths_by_shard: list[list[Path]] = [[] for _ in range(shard_count)]
+    for path, record in table.records.items():
+        if record.schema_index is not None:
+            paths_by_shard[xxhash.xxh32_intdigest(path) % shard_count].append(path)
+    shards = list(map(table.take_records, paths_by_shard))
+    for length, block in table.block_by_row_length.items():
+        is_large = block.total.length >= shard_count * MIN_SEGMENTED_LENGTH
+        blocks = [BinBlock(length, {}, SegmentedArray(0, {}) if is_large else ExactArray(0)) for _ in shards]
+        _split_short_rows(block, blocks, [xxhash.xxh32_intdigest(path) for path, _ in block.row_by_key])
+        for shard, shard_block in zip(shards, blocks, strict=True):
+            if shard_block.row_by_key:
+                shard.block_by_row_length[length] = shard_block
     return shards
 
 
@@ -86,7 +104,7 @@ def _split_segments(node: HistogramNode | ArrayNode, shard_count: int, path_hash
     return [replace(node, total=total).copy() for total in totals]
 
 
-def _split_short_rows(node: HistogramNode, shards: list[HistogramNode], row_hashes: list[int]) -> None:
+def _split_short_rows(node: KeyedRows, shards: Sequence[KeyedRows], row_hashes: list[int]) -> None:
     """Give each row to one shard. Rows pass through a dense window, so that each segment is decoded once."""
     keys, length = list(node.row_by_key), node.row_length
     window_row_count = WINDOW_LENGTH // length
@@ -99,7 +117,7 @@ def _split_short_rows(node: HistogramNode, shards: list[HistogramNode], row_hash
         )
         for index in np.unique(shard_indexes):
             is_selected = shard_indexes == index
-            targets = shards[index].reserve_rows(itertools.compress(keys[window_rows], is_selected))
+            targets = reserve_rows(shards[index], itertools.compress(keys[window_rows], is_selected))
             shards[index].total.add_rows(targets, window, Rows(offsets[is_selected], length))
 
 
@@ -110,4 +128,4 @@ def _split_long_rows(node: HistogramNode, shards: list[HistogramNode], row_hashe
     for (key, row), row_hash in zip(node.row_by_key.items(), row_hashes, strict=True):
         for index, (start, stop) in enumerate(itertools.pairwise(limits), row_hash):
             shard, rows = shards[index % len(shards)], Rows(np.array([row * node.row_length + start]), stop - start)
-            shard.total.add_rows(shard.reserve_rows([key]) + start, node.total, rows)
+            shard.total.add_rows(reserve_rows(shard, [key]) + start, node.total, rows)

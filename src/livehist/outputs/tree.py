@@ -11,6 +11,7 @@ from livehist.outputs.limits import MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.base import NoneNode
 from livehist.outputs.nodes.mapping import AnyNode, check_nodes, format_path, merge_nodes, prefix_error
 from livehist.outputs.nodes.selection import iter_leaves, select_nodes, to_path_key
+from livehist.system.garbage_collection import pause_garbage_collection
 
 
 class Outputs:
@@ -95,11 +96,13 @@ class Outputs:
     def describe(self) -> list[dict[str, Any]]:
         """Return a JSON-compatible description of each output other than a dict, without bin contents."""
         leaves = () if self.root is None else iter_leaves(self.root)
-        return [{"path": [to_path_key(key) for key in path], **node.describe()} for path, node in leaves]
+        with pause_garbage_collection():
+            return [{"path": [to_path_key(key) for key in path], **node.describe()} for path, node in leaves]
 
     def to_user(self) -> Any:
         """Return the rounded sum in the classes that the analysis returned, or an empty dict if nothing was added."""
-        return {} if self.root is None else build_value(self.root)
+        with pause_garbage_collection():
+            return {} if self.root is None else build_value(self.root)
 
 
 def _name_largest_output(target: AnyNode, source: AnyNode) -> str:

@@ -1,10 +1,9 @@
-"""Large sets, counters and dicts of histograms give the same results as small ones."""
+"""Large sets and counters give the same results as small ones."""
 
 import math
 import random
 from collections import Counter, namedtuple
 
-import hist
 import numpy as np
 import pytest
 
@@ -116,48 +115,3 @@ def test_unsorted_keys_are_malformed():
     partial.outputs.root.table.blocks[0].key_data.data = bytes(16)
     with pytest.raises(ProtocolError, match="key order"):
         transmit_partial(partial)
-
-
-def create_histograms(generator, count, bin_count=3):
-    def fill_histogram(index):
-        histogram = hist.Hist.new.StrCat(["a"], growth=index == 5).Reg(bin_count, 0, 1).Weight()
-        return histogram.fill(generator.choice("aaab"), [generator.random()], weight=generator.lognormvariate(0, 30))
-
-    return {f"h{index}": fill_histogram(index) for index in range(count)}
-
-
-def list_contents(value):
-    if isinstance(value, dict):
-        return [(key, list_contents(item)) for key, item in value.items()]
-    return (repr(value.axes), value.view(flow=True).tobytes()) if isinstance(value, hist.Hist) else value
-
-
-@pytest.mark.parametrize("seed", range(8))
-def test_bundles_match_entries(monkeypatch, seed):
-    generator, bin_count = random.Random(seed), 3000 if seed < 2 else 3
-    chunks = [
-        {dataset: create_histograms(generator, generator.choice([2, 7, 7, 7, 8]), bin_count) for dataset in datasets}
-        | {"count": 1}
-        for datasets in generator.choices(["a", "b", "abcd", "abcd", "dcba"], k=7)
-    ]
-    monkeypatch.setattr(mapping, "MIN_BUNDLE_LENGTH", math.inf)
-    expected = merge_randomly(chunks, generator)
-    monkeypatch.setattr(mapping, "MIN_BUNDLE_LENGTH", 4)
-    for actual in (merge_randomly(chunks, generator), merge_through_shards(chunks)):
-        assert list_contents(actual.round().to_user()) == list_contents(expected.to_user())
-        assert actual.describe() == expected.describe()
-        assert actual.root.get_size() == expected.root.get_size()
-        selections = [OutputSelection(("a", "h1"))]
-        assert actual.select(selections).to_user() == expected.select(selections).to_user()
-
-
-def test_equal_layouts_merge_as_one_array():
-    chunk = {index: hist.Hist.new.Reg(2, 0, 1).Double().fill([0.2]) for index in range(40)}
-    total = merge_partials(transmit_partial(create_partial(chunk, rank)) for rank in (4, 2, 9))
-    assert not total.outputs.root.entries
-    assert [histogram.sum() for histogram in total.outputs.to_user().values()] == [3] * 40
-    with pytest.raises(OutputError, match=r"output\[7\]: the property 'size'"):
-        total.merge(transmit_partial(create_partial(chunk | {7: hist.Hist.new.Reg(3, 0, 1).Double()})))
-    total.outputs.root.bundle.size += 1
-    with pytest.raises(ProtocolError, match="invalid bundle"):
-        transmit_partial(total)

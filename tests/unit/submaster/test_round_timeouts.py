@@ -106,7 +106,7 @@ def test_worker_reports_its_entries_in_every_state():
     assert get_entry_count() == 102
 
 
-def test_bundled_histograms_count_as_entries_and_a_table_of_numbers_does_not():
+def test_table_of_histograms_counts_as_few_entries_and_one_of_numbers_as_none():
     histograms = {f"histogram{index}": hist.Hist.new.Reg(5, 0, 1).Double() for index in range(1000)}
-    assert transmit_partial(create_partial(histograms)).outputs.entry_count == pytest.approx(1000, rel=0.5)
+    assert transmit_partial(create_partial(histograms)).outputs.entry_count == 1000 // 16
     assert transmit_partial(create_partial(dict.fromkeys(range(100_000), 1))).outputs.entry_count == 0

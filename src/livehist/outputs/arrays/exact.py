@@ -3,7 +3,7 @@
 import functools
 import itertools
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -107,12 +107,19 @@ class ExactArray:
 
     @staticmethod
     def concatenate_arrays(arrays: Sequence["ExactArray"]) -> "ExactArray":
-        result, start = ExactArray(sum(array.length for array in arrays)), 0
-        for array in arrays:
-            result.add_rows(ZERO_OFFSET + start, array, Rows(ZERO_OFFSET, array.length))
-            start += array.length
-        result.buffers = drop_zero_terms(result.buffers)
-        return result
+        arrays = [array.to_dense() for array in arrays]
+
+        def concatenate_parts(parts: Iterable[NDArray[Any] | None], dtype: type) -> NDArray[Any]:
+            pairs = zip(arrays, parts, strict=True)
+            filled = [np.zeros(array.length, dtype) if part is None else part[: array.length] for array, part in pairs]
+            return np.concatenate(filled, dtype=dtype)
+
+        parts_by_term = itertools.zip_longest(*(array.buffers for array in arrays))
+        terms = drop_zero_terms([concatenate_parts(parts, np.float64) for parts in parts_by_term])
+        carries = [array.carries for array in arrays]
+        has_carries = any(item is not None for item in carries)
+        length = sum(array.length for array in arrays)
+        return ExactArray(length, terms, concatenate_parts(carries, np.int64) if has_carries else None)
 
     def get_scalar(self, index: int) -> ExactScalar:
         """Return one element of a dense array."""
@@ -139,6 +146,16 @@ class ExactArray:
 
     def get_slice(self, start: int, stop: int) -> "ExactArray":
         return self.map_components(stop - start, lambda values: values[start:stop])
+
+    def take_rows(self, indexes: Sequence[int], row_length: int) -> "ExactArray":
+        """Return rows of a dense array. A single row shares its memory."""
+        if len(indexes) > 1:
+            return self.map_components(
+                len(indexes) * row_length, lambda values: values.reshape(-1, row_length).take(indexes, axis=0).ravel()
+            )
+        row = slice(indexes[0] * row_length, (indexes[0] + 1) * row_length)
+        carries = None if self.carries is None else self.carries[row]
+        return ExactArray(row_length, [buffer[row] for buffer in self.buffers], carries)
 
     def estimate_encoded_size(self) -> int:
         term_count = len(self.buffers)

@@ -9,7 +9,6 @@ from typing import Any
 import boost_histogram as bh
 import hist
 import numpy as np
-from hist.chunked import ChunkedHist
 from msgspec.structs import astuple, replace
 
 from livehist.errors import OutputError
@@ -33,7 +32,6 @@ _AXIS_CLASS_BY_KIND: dict[Any, Any] = {
     "category_str": bh.axis.StrCategory,
 }
 _CLASS_BY_CONTAINER: dict[Any, Any] = {
-    "ChunkedHist": ChunkedHist,
     "NamedHist": hist.NamedHist,
     "Hist": hist.Hist,
     "Histogram": bh.Histogram,
@@ -141,9 +139,12 @@ def get_axis_state(axis: Any) -> list[Any]:
 def restore_axis(fields: tuple[Any, ...], categories: Any, is_hist_axis: bool) -> Any:
     if (axis := Axis(*fields)).kind == "integer" and categories:
         categories = range(categories[0], categories[-1] + 1)
-    user_axis = _build_axis(axis, categories)
-    if is_hist_axis:
-        user_axis.__class__ = getattr(hist.axis, type(user_axis).__name__)
+    return build_hist_axis(axis, categories) if is_hist_axis else _build_axis(axis, categories)
+
+
+def build_hist_axis(axis: Axis, grown_categories: Any) -> Any:
+    user_axis = _build_axis(axis, grown_categories)
+    user_axis.__class__ = getattr(hist.axis, type(user_axis).__name__)
     return user_axis
 
 
@@ -192,11 +193,24 @@ def _add_sparse_bins(storage: SparseStorage, row_indexes: list[int], total: Exac
         add_row_group(total, group, storage.field_count)
 
 
+def split_attributes(histogram: Any, storage_name: str) -> tuple[bytes, bool]:
+    """Return the `attributes` and `is_variance_known` of its node."""
+    attributes = vars(histogram).copy()
+    is_variance_known = bool(attributes.pop(_VARIANCE_FLAG, True))
+    if storage_name == "Mean":
+        is_variance_known = not attributes.pop(WEIGHTED_MEAN_FLAG, False)
+    return encode_plain(attributes), is_variance_known
+
+
+def restore_attributes(histogram: Any, node: HistogramNode) -> None:
+    histogram.__dict__ = decode_plain(node.attributes) | {_VARIANCE_FLAG: node.is_variance_known}
+    if node.storage == "Mean" and not node.is_variance_known:
+        vars(histogram)[WEIGHTED_MEAN_FLAG] = True
+
+
 def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
     """Return a node that may share the storage of `histogram`."""
     container = _find_name(_CLASS_BY_CONTAINER, histogram)
-    if container == "ChunkedHist":
-        histogram = histogram.to_hist()
     sparse = _get_sparse_storage(histogram)
     if (storage_name := _STORAGE_NAME_BY_TYPE.get(sparse.core_type if sparse else type(histogram._hist))) is None:
         raise OutputError(f"the storage {histogram.storage_type.__name__} is not one of {', '.join(STORAGE_BY_NAME)}")
@@ -206,15 +220,12 @@ def convert_histogram(histogram: Any, rank: int) -> HistogramNode:
         histogram.axes = histogram._generate_axes_()
     row_length = field_count * math.prod([axis.extent for axis in axes if not axis.growth])
     check_size(8 * max(field_count * math.prod([axis.extent for axis in histogram.axes]), row_length))
-    attributes = vars(histogram).copy()
-    is_variance_known = bool(attributes.pop(_VARIANCE_FLAG, True))
-    if storage_name == "Mean":
-        is_variance_known = not attributes.pop(WEIGHTED_MEAN_FLAG, False)
+    attributes, is_variance_known = split_attributes(histogram, storage_name)
     orders = [
         dict(zip(user_axis, iter_orders(rank), strict=False)) if axis.growth else {}
         for axis, user_axis in zip(axes, histogram.axes, strict=True)
     ]
-    header = (container, encode_plain(attributes), rank, is_variance_known, storage_name, axes, orders, row_length)
+    header = (container, attributes, rank, is_variance_known, storage_name, axes, orders, row_length)
     if sparse:
         row_by_key, row_indexes = _map_sparse_rows(sparse)
         return UserHistogramNode(
@@ -250,7 +261,7 @@ def build_accumulator(node: HistogramNode) -> Any:
     return bh.accumulators.Sum(accumulator) if node.storage == "Double" else accumulator
 
 
-def _round_bins(node: HistogramNode, start: int, stop: int) -> Any:
+def round_bins(node: HistogramNode, start: int, stop: int) -> Any:
     """Return the bins between two offsets of `node.total` as opaque items, which numpy copies faster than records."""
     field_count, contents = STORAGE_BY_NAME[node.storage]
     total = node.total.get_slice(start, min(stop, node.total.length))
@@ -268,7 +279,7 @@ def _write_fixed_bins(node: HistogramNode, bins: Any) -> None:
     field_count, flat_bins = STORAGE_BY_NAME[node.storage].field_count, bins.ravel("F")
     bin_count = SEGMENT_LENGTH // field_count
     for start in range(0, len(flat_bins), bin_count):
-        flat_bins[start : start + bin_count] = _round_bins(node, start * field_count, (start + bin_count) * field_count)
+        flat_bins[start : start + bin_count] = round_bins(node, start * field_count, (start + bin_count) * field_count)
 
 
 def _write_rows(node: HistogramNode, bins: Any, categories: list[Sequence[Category]]) -> None:
@@ -281,19 +292,17 @@ def _write_rows(node: HistogramNode, bins: Any, categories: list[Sequence[Catego
         bin_indexes.append([index_by_category[key[position]] for key in node.row_by_key])
     row_count = max(1, _ROW_WINDOW_LENGTH // node.row_length)
     for start in range(0, len(node.row_by_key), row_count):
-        rows = _round_bins(node, start * node.row_length, (start + row_count) * node.row_length)
+        rows = round_bins(node, start * node.row_length, (start + row_count) * node.row_length)
         window_indexes = [indexes[start : start + row_count] for indexes in bin_indexes]
         bins[*window_indexes, ...] = rows.reshape(-1, *bins.shape[len(bin_indexes) :])
 
 
 def build_histogram(node: HistogramNode) -> Any:
     categories = [node.list_categories(index) for index in range(len(node.axes))]
-    histogram_class = hist.Hist if node.container == "ChunkedHist" else _CLASS_BY_CONTAINER[node.container]
-    histogram = histogram_class(*map(_build_axis, node.axes, categories), storage=getattr(bh.storage, node.storage)())
-    vars(histogram).clear()
-    vars(histogram).update(decode_plain(node.attributes), **{_VARIANCE_FLAG: node.is_variance_known})
-    if node.storage == "Mean" and not node.is_variance_known:
-        vars(histogram)[WEIGHTED_MEAN_FLAG] = True
+    check_size(node.get_size())  # A selection of a `ChunkedHist` may be too large as a dense histogram.
+    storage = getattr(bh.storage, node.storage)()
+    histogram = _CLASS_BY_CONTAINER[node.container](*map(_build_axis, node.axes, categories), storage=storage)
+    restore_attributes(histogram, node)
     for axis, user_axis in zip(node.axes, histogram.axes, strict=True):
         vars(user_axis).clear()  # The constructor of hist.Hist adds default labels.
         vars(user_axis).update(decode_plain(axis.attributes))
@@ -304,4 +313,4 @@ def build_histogram(node: HistogramNode) -> Any:
             _write_fixed_bins(node, bins)
         else:
             _write_rows(node, bins, categories)
-    return ChunkedHist.from_hist(histogram) if node.container == "ChunkedHist" else histogram
+    return histogram

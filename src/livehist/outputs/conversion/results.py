@@ -1,8 +1,10 @@
 """Converts nodes to the values that users receive. Libraries are imported only on demand."""
 
+import functools
 import importlib
 import itertools
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -19,7 +21,8 @@ from livehist.outputs.encoding.plain import decode_plain
 from livehist.outputs.nodes.base import ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.key_table import KeyTable
-from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, encode_lookup_key, prefix_error
+from livehist.outputs.nodes.keys import encode_lookup_key
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, prefix_error
 from livehist.outputs.nodes.ranking import ExtremumNode, TopKNode
 from livehist.outputs.nodes.sets import SetNode
 
@@ -95,6 +98,14 @@ def _build_sequence(node: SequenceNode) -> Any:
     return load_class(node.container)(contents)
 
 
+@functools.cache
+def _load_histogram_builder(container: str) -> Callable[[HistogramNode], Any]:
+    from livehist.outputs.conversion import chunked_histograms, histograms, prototypes
+
+    builders = {"accumulator": histograms.build_accumulator, "ChunkedHist": chunked_histograms.build_chunked_histogram}
+    return builders.get(container, prototypes.build_from_prototype)
+
+
 def build_value(node: AnyNode) -> Any:
     """Return the rounded user value of `node`, which shares no memory with it."""
     match node:
@@ -112,9 +123,7 @@ def build_value(node: AnyNode) -> Any:
         case SequenceNode():
             return _build_sequence(node)
         case HistogramNode():
-            from livehist.outputs.conversion.histograms import build_accumulator, build_histogram
-
-            return build_accumulator(node) if node.container == "accumulator" else build_histogram(node)
+            return _load_histogram_builder(node.container)(node)
         case ExtremumNode():
             return load_class(node.container)(node.value)
         case TopKNode():

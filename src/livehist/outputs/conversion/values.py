@@ -28,7 +28,8 @@ from livehist.outputs.extrema import Max, Min, TopK
 from livehist.outputs.limits import MAX_INTEGER_BITS, MAX_NESTING_DEPTH
 from livehist.outputs.nodes.base import ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode, check_size, iter_orders
 from livehist.outputs.nodes.key_table import DUPLICATE_KEY_MESSAGE, MIN_TABLE_LENGTH, KeyTable, Numbers
-from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, encode_lookup_key, format_path, prefix_error
+from livehist.outputs.nodes.keys import encode_lookup_key
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, format_path, prefix_error
 from livehist.outputs.nodes.ranking import ExtremumNode
 from livehist.outputs.nodes.sets import SetNode
 from livehist.outputs.user_instances import get_state
@@ -128,10 +129,12 @@ def _find_leaf_converter(value_class: type) -> Callable[[Any, int], AnyNode] | N
     if _is_awkward_array(value_class):
         return _convert_awkward_array
     if "boost_histogram" in sys.modules:
-        from livehist.outputs.conversion import histograms
+        from livehist.outputs.conversion import chunked_histograms, histograms, prototypes
 
         if issubclass(value_class, histograms.HISTOGRAM_CLASSES):
-            return histograms.convert_histogram
+            return prototypes.convert_with_prototype
+        if issubclass(value_class, sys.modules["hist.chunked"].ChunkedHist):
+            return chunked_histograms.convert_chunked_histogram
         if value_class in histograms.ACCUMULATOR_CLASSES:
             return histograms.convert_accumulator
     return None

@@ -14,7 +14,12 @@ from msgspec import Meta, Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
-from livehist.migrations.outputs import mark_unmeasured_histograms, migrate_moments, migrate_version_1
+from livehist.migrations.outputs.trees import (
+    expand_bundles,
+    mark_unmeasured_histograms,
+    migrate_moments,
+    migrate_version_1,
+)
 from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
 from livehist.model.subchunks import INDEX_LIMIT
@@ -32,11 +37,12 @@ from livehist.outputs.encoding.sections import SectionReader, compute_padded_siz
 from livehist.outputs.kernels.calls import join_buffers
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.base import Fragment, check_format
-from livehist.outputs.nodes.mapping import AnyNode, bundle_histograms
+from livehist.outputs.nodes.mapping import AnyNode
+from livehist.outputs.nodes.tabulation import tabulate_histograms
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sIQQ")  # Magic, version, header size, body size.
 _CHECKSUM_BYTES = 8
@@ -222,7 +228,7 @@ class _FieldReader:
 
 
 def encode_partial(fields: PartialFields, dense: bool, joins_body: bool = True) -> list[Buffer]:
-    root, moments_root = (node and bundle_histograms(node) for node in (fields.root, fields.moments_root))
+    root, moments_root = (node and tabulate_histograms(node) for node in (fields.root, fields.moments_root))
     header_fields = _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived)
     writer = _FieldWriter()
     header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
@@ -255,7 +261,7 @@ def _decode_partial(data: memoryview) -> PartialFields:
     check_format(magic == _MAGIC, "magic number")
     parts = SectionReader(data[_PREFIX.size :])
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version not in (1, 2, 3):
+    if version not in (1, 2, 3, 4):
         check_format_version("the partial", version, FORMAT_VERSION)
     if version != 1:
         checksum = _encode_checksum([data[: len(data) - len(parts.remaining)]])
@@ -271,6 +277,9 @@ def _decode_partial(data: memoryview) -> PartialFields:
     coverage = BitMap.deserialize(header.coverage)
     check_format(not coverage or coverage.max() < INDEX_LIMIT, "chunk index")
     check_format(all(0 <= index < INDEX_LIMIT and index in coverage for index in header.splits), "split chunk")
+    if version <= 4:
+        expand_bundles(header.root)
+        expand_bundles(header.moments_root)
     if header.root is not None:
         header.root.validate(0)
         if version == 1:
@@ -280,6 +289,6 @@ def _decode_partial(data: memoryview) -> PartialFields:
         header.moments_root = migrate_moments(header.moments_root)
     if header.moments_root is not None:
         header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
-    if version != FORMAT_VERSION and header.root is not None:
+    if version <= 3 and header.root is not None:
         header.moments_root = mark_unmeasured_histograms(header.root, header.moments_root)
     return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)

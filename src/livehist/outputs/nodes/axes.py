@@ -16,6 +16,7 @@ from livehist.outputs.nodes.base import Count, check_equal, check_format
 
 Category = str | int
 _MAX_DESCRIBED_BIN_COUNT = 10_000
+_MAX_CACHED_BIN_COUNT = 500
 
 
 def combine_offsets(offsets_by_axis: Iterable[Offsets]) -> Offsets:
@@ -78,6 +79,11 @@ class Axis(Struct, frozen=True, array_like=True):
         return edges ** (2 if self.transform == "sqrt" else 1 / (self.transform or 1))
 
     def describe(self, grown_categories: Sequence[Category]) -> dict[str, Any]:
+        """The lists in the description must not be changed."""
+        is_cached = not self.growth and self.size <= _MAX_CACHED_BIN_COUNT
+        return _describe_fixed_axis(self).copy() if is_cached else self.build_description(grown_categories)
+
+    def build_description(self, grown_categories: Sequence[Category]) -> dict[str, Any]:
         attributes = decode_plain(self.attributes)
         name = str(attributes.get("name") or "")
         size = len(grown_categories) if self.growth else self.size
@@ -108,3 +114,8 @@ class Axis(Struct, frozen=True, array_like=True):
             is_string = isinstance(category, str)
             check_format(is_string == (self.kind == "category_str"), "category type")
             check_format(is_string or -(2**31) <= int(category) < 2**31, "integer category")
+
+
+@functools.lru_cache(1024)
+def _describe_fixed_axis(axis: Axis) -> dict[str, Any]:
+    return axis.build_description(())

@@ -88,10 +88,6 @@ class Node(Struct, array_like=True, tag=True):
         """Return a copy that converts to the same user value, with as few terms as possible."""
         return self.copy()
 
-    def shift_ranks(self, offset: int) -> Self:
-        """Return a node with the same arrays and `offset` added to each rank. Only nodes in a `Bundle` support this."""
-        raise ProtocolError(f"malformed partial: a bundle contains a {type(self).__name__}")
-
     def describe(self) -> dict[str, Any]:
         return {"kind": "none"}
 

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from livehist.errors import InvalidRequestError
 from livehist.model.codec import encode
 from livehist.outputs.arrays.exact import ExactArray
-from livehist.outputs.arrays.segmented import SegmentedArray
 from livehist.outputs.encoding.plain import decode_plain
 from livehist.outputs.kernels.calls import Offsets, Rows
 from livehist.outputs.limits import MAX_AXIS_COUNT, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.axes import Axis, Category, combine_offsets, list_axis_offsets
-from livehist.outputs.nodes.base import NODE_HEADER_BYTES, ORDERS_PER_RANK, Count, Node, check_equal, check_format
+from livehist.outputs.nodes.base import NODE_HEADER_BYTES, Count, Node, check_equal, check_format
+from livehist.outputs.nodes.rows import locate_rows, prepare_merge, reserve_rows
 
 RowKey = tuple[Category, ...]
 AxisSelection = Literal["keep", "sum"] | int
@@ -59,10 +59,6 @@ class HistogramNode(Node):
     row_by_key: dict[RowKey, int]
     total: ExactArray
 
-    def get_rows(self) -> Rows:
-        """Return the locations in `total` of the rows of `row_by_key`."""
-        return Rows(np.arange(0, self.total.length, self.row_length or 1), self.row_length)
-
     def list_categories(self, axis_index: int) -> Sequence[Category]:
         """Return the bins of a growing axis in their sequential order."""
         orders = self.category_orders[axis_index]
@@ -80,7 +76,9 @@ class HistogramNode(Node):
         return size
 
     def get_size(self) -> int:
-        return self._compute_size([{}] * len(self.axes))
+        if self.container == "ChunkedHist":  # Users get only its filled rows.
+            return 8 * self.total.length
+        return 8 * self.row_length if () in self.row_by_key else self._compute_size([{}] * len(self.axes))
 
     def estimate_encoded_size(self) -> int:
         description = encode((self.attributes, self.axes, self.category_orders, self.row_by_key))
@@ -92,29 +90,22 @@ class HistogramNode(Node):
             check_equal("number of axes", len(self.axes), len(other.axes))
             for index, axis in enumerate(self.axes):
                 axis.check_merge(other.axes[index], index)
-        return self._compute_size(other.category_orders) - self.get_size() if any(other.category_orders) else 0
+        if (other if other.first_rank < self.first_rank else self).container == "ChunkedHist":
+            row_count = len(self.row_by_key) + sum(key not in self.row_by_key for key in other.row_by_key)
+            return 8 * self.row_length * row_count - self.get_size()
+        return 0 if () in self.row_by_key else self._compute_size(other.category_orders) - self.get_size()
 
     def merge(self, other: Self) -> None:
         if other.first_rank < self.first_rank:
             self.container, self.attributes, self.first_rank = other.container, other.attributes, other.first_rank
         self.is_variance_known &= other.is_variance_known
-        for known, added in zip(self.category_orders, other.category_orders, strict=True):
-            for category, order in added.items():
-                if known.setdefault(category, order) > order:
-                    known[category] = order
-        if isinstance(other.total, SegmentedArray):
-            self.total = SegmentedArray.wrap_array(self.total)
-        other.add_bins(self.total, self.reserve_rows(other.row_by_key))
+        merge_category_orders(self.category_orders, other.category_orders)
+        targets = prepare_merge(self, other)
+        other.add_bins(self.total, targets)
 
     def add_bins(self, total: ExactArray, targets: Offsets) -> None:
         """Add the rows of `row_by_key` to `total` at the offsets `targets`."""
-        total.add_rows(targets, self.total, self.get_rows())
-
-    def reserve_rows(self, keys: Iterable[RowKey]) -> Offsets:
-        """Return the offset in `total` of the row of each key, appending the rows that do not exist."""
-        offsets = [self.row_by_key.setdefault(key, len(self.row_by_key)) * self.row_length for key in keys]
-        self.total.grow(len(self.row_by_key) * self.row_length)
-        return np.array(offsets, np.int64)
+        total.add_rows(targets, self.total, locate_rows(self))
 
     def _copy_with_rows(self, row_by_key: dict[RowKey, int], total: ExactArray) -> "HistogramNode":
         header = (self.container, self.attributes, self.first_rank, self.is_variance_known, self.storage, self.axes)
@@ -132,15 +123,11 @@ class HistogramNode(Node):
     def list_shifted_orders(self, offset: int) -> list[dict[Category, int]]:
         return [{category: order + offset for category, order in orders.items()} for orders in self.category_orders]
 
-    def shift_ranks(self, offset: int) -> Self:
-        orders = self.list_shifted_orders(offset * ORDERS_PER_RANK)
-        return replace(self, first_rank=self.first_rank + offset, category_orders=orders)
-
     def project(self, selections: Sequence[AxisSelection]) -> Self | None:
         """Return an exact slice or sum, or None if a growing axis does not yet have the selected bin."""
         if len(selections) != len(self.axes):
             raise InvalidRequestError(f"axes={selections} does not match a histogram with {len(self.axes)} axes")
-        rows = self.get_rows()
+        rows = locate_rows(self)
         kept_columns, summed_columns = self._split_columns(selections)
         is_selected = np.ones(len(self.row_by_key), np.bool_)
         growing_indexes = [index for index, axis in enumerate(self.axes) if axis.growth]
@@ -163,7 +150,7 @@ class HistogramNode(Node):
         is_key_kept = [is_kept[index] for index in growing_indexes]
         keys = (tuple(itertools.compress(key, is_key_kept)) for key in itertools.compress(self.row_by_key, is_selected))
         sources = combine_offsets([summed_columns, rows.offsets[is_selected]])
-        targets = np.repeat(result.reserve_rows(keys), len(summed_columns))
+        targets = np.repeat(reserve_rows(result, keys), len(summed_columns))
         result.total.add_rows(targets, self.total, Rows(sources, len(kept_columns), kept_columns))
         return result
 
@@ -228,6 +215,13 @@ class UserHistogramNode(HistogramNode):
         result = self._copy_with_rows({}, ExactArray(0))
         result.merge(self)
         return result
+
+
+def merge_category_orders(target: Sequence[dict[Category, int]], source: Sequence[dict[Category, int]]) -> None:
+    for known, added in zip(target, source, strict=True):
+        for category, order in added.items():
+            if known.setdefault(category, order) > order:
+                known[category] = order
 
 
 def _span_integers(categories: Iterable[Category]) -> range:

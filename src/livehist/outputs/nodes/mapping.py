@@ -1,20 +1,17 @@
 """The dict node, and the operations on nodes of any type."""
 
-import enum
-from collections.abc import Callable
-from typing import Any, Literal, Self
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from livehist.errors import OutputError
-from livehist.outputs.arrays.segmented import MIN_SEGMENTED_LENGTH
+from livehist.migrations.outputs.bundle import Bundle
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
-from livehist.outputs.encoding.plain_classes import strip_class
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes.base import (
     NODE_HEADER_BYTES,
-    ORDERS_PER_RANK,
     ArrayNode,
     Node,
     NoneNode,
@@ -23,11 +20,17 @@ from livehist.outputs.nodes.base import (
     check_equal,
     check_format,
 )
-from livehist.outputs.nodes.bundle import MIN_BUNDLE_LENGTH, Bundle
-from livehist.outputs.nodes.histogram import STORAGE_BY_NAME, HistogramNode
+from livehist.outputs.nodes.histogram import HistogramNode
+from livehist.outputs.nodes.histogram_table import HistogramTable, Path
 from livehist.outputs.nodes.key_table import MIN_TABLE_LENGTH, KeyTable, Numbers, fits_table
+from livehist.outputs.nodes.keys import encode_lookup_key
 from livehist.outputs.nodes.ranking import ExtremumNode, TopKNode
 from livehist.outputs.nodes.sets import SetNode
+
+if TYPE_CHECKING:
+    StoredTable = HistogramTable
+else:
+    StoredTable = HistogramTable | Bundle  # Decoding replaces a bundle at once.
 
 KeyPath = tuple[Any, ...]
 _ROOT_NAME = "output"
@@ -52,19 +55,6 @@ def prefix_error(error: OutputError, path: KeyPath) -> OutputError:
     return OutputError(format_path(path) + suffix)
 
 
-def _normalize_key(key: Any) -> Any:
-    if isinstance(key := strip_class(key), tuple | frozenset):
-        return type(key)(map(_normalize_key, key))
-    if not isinstance(key, str | int | float | bytes | enum.Enum | None) or key != key:
-        raise OutputError(f"{key!r} is not supported as a dict key")
-    return int(key) if isinstance(key, bool) or (isinstance(key, float) and key.is_integer()) else key
-
-
-def encode_lookup_key(key: Any) -> bytes:
-    """Return the same bytes for keys that a dict treats as one, such as 1, 1.0 and True."""
-    return encode_plain(key if type(key) in (str, int) else _normalize_key(decode_plain(encode_plain(key))))
-
-
 class Entry(Struct, array_like=True):
     """`key` is the encoded key as it first appeared in sequential order; `order` is the sort key of that appearance."""
 
@@ -86,7 +76,8 @@ class DictNode(Node):
     Instances that can merge here have their skeleton instead; see `instance_groups`.
 
     A dict of many numbers has them in a `table`, which keeps equal keys of different types, such as 1 and 1.0, apart
-    until `extract_entries`. An encoded dict of many small histograms has them in a `bundle`.
+    until `extract_entries`. A dict that was encoded with many small histograms, at any depth, has those in
+    `histograms`. Its value is the sum of that table and `entries`, which may share keys.
     """
 
     container: Literal[
@@ -107,7 +98,7 @@ class DictNode(Node):
     first_rank: int
     entries: dict[bytes, Entry]
     table: KeyTable | None = None
-    bundle: Bundle | None = None
+    histograms: StoredTable | None = None
 
     @property
     def kind(self) -> str:
@@ -119,30 +110,38 @@ class DictNode(Node):
 
     @property
     def _parts(self) -> list[Node]:
-        return [part for part in (self.table, self.bundle) if part]
+        return [part for part in (self.table, self.histograms) if part]
 
     def list_entries(self) -> list[Entry]:
         """Return the items other than those of `table`, in sequential order."""
-        return sorted(self._remove_bundle().entries.values(), key=lambda entry: (entry.order, entry.key))
+        return sorted(self.expand_histograms().entries.values(), key=lambda entry: (entry.order, entry.key))
 
     def list_items(self) -> list[tuple[Any, "AnyNode"]]:
         return [(decode_plain(entry.key), entry.node) for entry in self.list_entries()]
 
     def extract_entries(self, keys: list[Any]) -> "DictNode":
         """Return a read-only dict of only `entries`. Of the items of `table`, it has those with `keys`."""
-        entries = self._remove_bundle().entries.copy()
+        entries = self.expand_histograms().entries.copy()
         for key, order, number in self.table.find_numbers(keys) if self.table else ():
             added = Entry(encode_plain(key), order, number)
             if known := entries.get(lookup_key := encode_lookup_key(key)):
                 check_nodes(added.node, known.node)
                 added.merge(known)
             entries[lookup_key] = added
-        return replace(self, entries=entries, table=None, bundle=None)
+        return replace(self, entries=entries, table=None, histograms=None)
 
-    def _remove_bundle(self) -> Self:
-        if not self.bundle:
+    def expand_histograms(self) -> Self:
+        """Return a read-only dict that has the items of `histograms` as entries."""
+        if not self.histograms:
             return self
-        return replace(self, entries=self.entries | self.bundle.to_node(DictNode).entries, bundle=None)
+        entries = _build_entries(self.histograms)
+        for key, entry in self.entries.items():
+            if known := entries.get(key):
+                known.node = known.node.copy()
+                known.merge(entry)
+            else:
+                entries[key] = entry
+        return replace(self, entries=entries, histograms=None)
 
     def _add_table(self) -> Self:
         if self.table:
@@ -156,11 +155,9 @@ class DictNode(Node):
         entries |= {encode_lookup_key(keys[index]): moved[index] for index in omitted_indexes}
         return replace(self, entries=entries, table=table)
 
-    def _match_parts(self, other: Self) -> Self:
-        """Return this dict, sharing its memory, in a form whose table and bundle merge with those of `other`."""
-        node = self._add_table() if other.table else self
-        has_same_layout = self.bundle and other.bundle and self.bundle.layout == other.bundle.layout
-        return node if has_same_layout else node._remove_bundle()
+    def _match_table(self, other: Self) -> Self:
+        """Return this dict, sharing its memory, with a table if `other` has one."""
+        return self._add_table() if other.table else self
 
     def get_size(self) -> int:
         size = sum(len(key) + entry.node.get_size() for key, entry in self.entries.items())
@@ -181,14 +178,31 @@ class DictNode(Node):
         check_equal("type", self.kind, other.kind)
         if self.kind == "histogram_list":
             check_equal("length of a list of histograms", len(self.entries), len(other.entries))
-        target, source = self._match_parts(other), other._match_parts(self)
+        target, source = self._match_table(other), other._match_table(self)
         added_size = 0 if target is self else target.get_size() - self.get_size()
         if target.table and source.table:
             added_size += target.table.check_merge(source.table)
             for left, right in ((target, source), (source, target)):  # An entry may conflict with the other's number.
                 keys = [decode_plain(entry.key) for key, entry in right.entries.items() if key not in left.entries]
-                replace(left, entries={}, bundle=None).extract_entries(keys)._check_entries(right)
+                replace(left, entries={}, histograms=None).extract_entries(keys)._check_entries(right)
+        if target.histograms or source.histograms:
+            added_size += target._check_histograms(source)
         return added_size + target._check_entries(source)
+
+    def _check_histograms(self, other: Self) -> int:
+        """Only items whose types may conflict become nodes, which `check_nodes` compares."""
+        own_table, other_table = (node.histograms or HistogramTable({}, {}, {}) for node in (self, other))
+        added_size, differing_paths = own_table.compare_records(other_table)
+        own_items, other_items = (
+            _extract_items(table, [*differing_paths, *_iter_shared_paths(table, opposite, b"")])
+            for table, opposite in ((own_table, other), (other_table, self))
+        )
+        check_nodes(own_items, other_items)
+        if own_items.entries:
+            check_nodes(own_items, replace(other, histograms=None))
+        if other_items.entries:
+            check_nodes(replace(self, histograms=None), other_items)
+        return added_size
 
     def _check_entries(self, other: "DictNode") -> int:
         added_size = 0
@@ -205,9 +219,13 @@ class DictNode(Node):
     def merge(self, other: Self) -> None:
         if other.first_rank < self.first_rank:
             self.container, self.factory, self.first_rank = other.container, other.factory, other.first_rank
-        target, source = self._match_parts(other), other._match_parts(self)
-        for part, added_part in zip(target._parts, source._parts, strict=True):
-            part.merge(added_part)
+        target, source = self._match_table(other), other._match_table(self)
+        if target.table and source.table:
+            target.table.merge(source.table)
+        if self.histograms and other.histograms:
+            self.histograms.merge(other.histograms)
+        elif other.histograms:
+            self.histograms = other.histograms.copy()
         has_new_number = False
         for key, added in source.entries.items():
             if (entry := target.entries.get(key)) is None:
@@ -217,7 +235,7 @@ class DictNode(Node):
                 entry.merge(added)
         if has_new_number and self.kind == "dict" and target._has_many_numbers():
             target = target._add_table()
-        self.entries, self.table, self.bundle = target.entries, target.table, target.bundle
+        self.entries, self.table = target.entries, target.table
 
     def _has_many_numbers(self) -> bool:
         is_number = (isinstance(entry.node, NumberNode) for entry in self.entries.values())
@@ -225,21 +243,14 @@ class DictNode(Node):
 
     def _map_children(self, function: Callable[[Any], Any]) -> Self:
         entries = {key: replace(entry, node=function(entry.node)) for key, entry in self.entries.items()}
-        table, bundle = (part and function(part) for part in (self.table, self.bundle))
-        return replace(self, entries=entries, table=table, bundle=bundle)
+        table, histograms = (part and function(part) for part in (self.table, self.histograms))
+        return replace(self, entries=entries, table=table, histograms=histograms)
 
     def copy(self) -> Self:
         return self._map_children(lambda node: node.copy())
 
     def round(self) -> Self:
         return self._map_children(lambda node: node.round())
-
-    def shift_ranks(self, offset: int) -> Self:
-        result = self._map_children(lambda node: node.shift_ranks(offset))
-        result.first_rank += offset
-        for entry in result.entries.values():
-            entry.order += offset * ORDERS_PER_RANK
-        return result
 
     def describe(self) -> dict[str, Any]:
         return {"kind": self.kind}
@@ -252,13 +263,43 @@ class DictNode(Node):
         check_format(self.kind == "dict" or not self._parts, "container")
         if self.table:
             self.table.validate_blocks(has_numbers=True)
-        if self.bundle:
-            self.bundle.validate_layout(DictNode, depth)
+        if self.histograms:
+            check_format(isinstance(self.histograms, HistogramTable), "histogram table")
+            self.histograms.validate(depth)
 
 
 AnyNode = (
     NoneNode | NumberNode | ArrayNode | SetNode | SequenceNode | HistogramNode | ExtremumNode | TopKNode | DictNode
 )
+
+
+def _build_entries(table: HistogramTable) -> dict[bytes, Entry]:
+    entries_by_path: dict[Path, dict[bytes, Entry]] = {b"": {}}
+    for path, record, histogram in table.iter_nodes():
+        container: Any = record.container
+        node = histogram or DictNode(
+            container, record.attributes.decode(), record.first_rank, entries_by_path.setdefault(path, {})
+        )
+        siblings = entries_by_path[path[: record.parent_length]]
+        siblings[path[record.parent_length :]] = Entry(record.key, record.order, node)
+    return entries_by_path[b""]
+
+
+def _extract_items(table: HistogramTable, paths: list[Path]) -> DictNode:
+    """Return a dict of the items at `paths`, whose histograms lack their bins."""
+    return DictNode("dict", "", 0, _build_entries(table.take_records(paths)) if paths else {})
+
+
+def _iter_shared_paths(table: HistogramTable, node: DictNode, prefix: Path) -> Iterator[Path]:
+    """Yield the paths in `table` at which the entries of `node`, the dict at `prefix`, may have an item too."""
+    if node.table or (prefix and node.histograms):
+        yield from table.list_descendants([prefix])
+        return
+    for key, entry in node.entries.items():
+        if (path := prefix + key) in table.records:
+            yield path
+            if isinstance(entry.node, DictNode):
+                yield from _iter_shared_paths(table, entry.node, path)
 
 
 def _is_identity(node: Node, other: Node) -> bool:
@@ -313,28 +354,3 @@ def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
         target = _match_container(target, source)
         target.merge(_match_container(source, target))
     return target
-
-
-def bundle_histograms(node: AnyNode) -> AnyNode:
-    """Return a node that shares the memory of `node`, with a bundle in each dict that has many small histograms."""
-    return _bundle_children(node)[0]
-
-
-def _bundle_children(node: AnyNode) -> tuple[AnyNode, int]:
-    """Also return the number of arrays in the result, or 0 if a bundle cannot hold it."""
-    if isinstance(node, HistogramNode):
-        return node, node.total.length < MIN_SEGMENTED_LENGTH and STORAGE_BY_NAME[node.storage].contents == "floats"
-    if not isinstance(node, DictNode) or node.kind != "dict":
-        return node, 0
-    eligible: dict[bytes, Entry] = {}
-    others: dict[bytes, Entry] = {}
-    bundle, array_count = node.bundle, 0
-    for key, entry in node.entries.items():
-        child, count = _bundle_children(entry.node)
-        (eligible if count else others)[key] = Entry(entry.key, entry.order, child)
-        array_count += count
-    if array_count >= MIN_BUNDLE_LENGTH and not bundle:
-        bundle = Bundle.from_node(DictNode("dict", "", node.first_rank, eligible), node.first_rank)
-        eligible, array_count = {}, 0
-    result = replace(node, entries=eligible | others, bundle=bundle)
-    return result, 0 if others or node.table else array_count + bool(bundle)

@@ -18,7 +18,7 @@ _ORDERS_PER_PART = ORDERS_PER_RANK // MAX_PART_COUNT
 def assign_part_index(node: AnyNode | None, part_index: int) -> None:
     """Make the keys, categories, ties and concatenated items in `node` follow those of the chunk's earlier parts.
 
-    `node` must not have been encoded, which may create bundles.
+    `node` must not have been encoded, which may create histogram tables.
     """
     offset = part_index * _ORDERS_PER_PART
     if isinstance(node, HistogramNode):

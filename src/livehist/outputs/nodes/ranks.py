@@ -11,7 +11,8 @@ from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.nodes.base import ORDERS_PER_RANK, ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.key_table import KeyTable, Numbers
-from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, encode_lookup_key
+from livehist.outputs.nodes.keys import encode_lookup_key
+from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry
 from livehist.outputs.nodes.ranking import ExtremumNode, TopKNode
 from livehist.outputs.nodes.sets import SetNode
 

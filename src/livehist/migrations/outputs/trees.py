@@ -4,11 +4,16 @@ Version 1 stored the coffea Runner's instances as {_STATES_KEY: {(module, qualif
 with each plain attribute in a list of one item. Its other nodes only lack fields that have defaults.
 """
 
+from typing import Any
+
+import msgspec
 from msgspec.structs import replace
 
+from livehist.migrations.outputs.bundle import Bundle
 from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY, UNMEASURED_PATHS_KEY
+from livehist.outputs.arrays.exact import ExactArray
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
-from livehist.outputs.nodes.base import ORDERS_PER_RANK, NoneNode, SequenceNode
+from livehist.outputs.nodes.base import ORDERS_PER_RANK, NoneNode, SequenceNode, check_format
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, merge_nodes
 from livehist.outputs.nodes.selection import iter_leaves
@@ -20,6 +25,44 @@ _STATES_KEY = encode_plain("livehist.accumulator_states")
 def _build_dict_node(nodes: dict[str, AnyNode]) -> DictNode:
     entries = [Entry(encode_plain(key), order, node) for order, (key, node) in enumerate(nodes.items())]
     return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
+
+
+def expand_bundles(node: AnyNode | None) -> None:
+    """Turn the histograms of each `Bundle` in `node` into entries."""
+    if not isinstance(node, DictNode):
+        return
+    for entry in node.entries.values():
+        expand_bundles(entry.node)
+    bundle: object = node.histograms
+    if isinstance(bundle, Bundle):
+        node.entries, node.histograms = node.entries | _decode_bundle(bundle).entries, None
+
+
+def _decode_bundle(bundle: Bundle) -> DictNode:
+    total, start = bundle.bins.total.to_dense(), 0
+
+    def take_array(field_class: type, length: Any) -> ExactArray:
+        nonlocal start
+        check_format(
+            field_class is ExactArray and type(length) is int and 0 <= length <= total.length - start, "bundle"
+        )
+        return total.get_slice(start, start := start + length)
+
+    node = msgspec.msgpack.decode(bundle.layout, type=DictNode, dec_hook=take_array)
+    expand_bundles(node)
+    _shift_ranks(node, bundle.rank)
+    return node
+
+
+def _shift_ranks(node: AnyNode, offset: int) -> None:
+    if isinstance(node, HistogramNode):
+        node.first_rank += offset
+        node.category_orders = node.list_shifted_orders(offset * ORDERS_PER_RANK)
+    elif isinstance(node, DictNode):
+        node.first_rank += offset
+        for entry in node.entries.values():
+            entry.order += offset * ORDERS_PER_RANK
+            _shift_ranks(entry.node, offset)
 
 
 def migrate_moments(sums: AnyNode | None) -> AnyNode:

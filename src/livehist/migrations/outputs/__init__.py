@@ -1,0 +1,1 @@
+"""Partials of versions 1 to 4."""
