@@ -113,6 +113,7 @@ def run_analysis(
         str | None, Option(help="A relative path. The files that the analysis writes there become a data set.")
     ] = None,
     empty_files: Annotated[bool, Option("--empty-files", help="Also call it for files without events.")] = False,
+    join_files: Annotated[bool, Option("--join-files", help="Pass several small files to one call.")] = False,
     on_error: Annotated[
         Literal["fail", "skip"], Option(help="With skip, a chunk that raises an exception is listed as missing.")
     ] = "fail",
@@ -146,6 +147,7 @@ def run_analysis(
         friends=friends or (),
         output_directory=output_directory,
         empty_files=empty_files,
+        join_files=join_files,
         on_error=on_error,
         reuse=reuse,
         **omit_unset(max_events=max_events, fraction=fraction, sample=sample, chunk_size=chunk_size),

@@ -52,8 +52,9 @@ class FilesetEntry:
             return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
         return self._path_by_name.get(logical_name, self._prefix + logical_name)
 
-    def build_metadata(self, logical_name: str) -> dict[str, Any]:
-        return copy.deepcopy(self._metadata) | {"dataset": self.name, "filename": self.find_path(logical_name)}
+    def build_metadata(self, logical_name: str | None) -> dict[str, Any]:
+        file_items = {} if logical_name is None else {"filename": self.find_path(logical_name)}
+        return copy.deepcopy(self._metadata) | {"dataset": self.name} | file_items
 
 
 class _SchemaSettings:
@@ -136,7 +137,7 @@ class ProcessorAnalysis:
             raise TypeError("ProcessorAnalysis requires the unmodified events of a chunk")
         metadata = events.metadata | {"fileuuid": str(compute_file_uuid(columns.file))}
         if (entry := self._entries.get(metadata["dataset"])) is not None:
-            metadata |= entry.build_metadata(metadata["filename"])
+            metadata |= entry.build_metadata(metadata.get("filename"))
         self._schema_settings.apply_attributes()
         access_log: list[Any] = []
         try:

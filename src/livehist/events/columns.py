@@ -81,6 +81,10 @@ class ChunkColumns:
             self.reject_name(name, self.branch_names)
         return self.schema[name]
 
+    def list_members(self) -> "list[ChunkColumns]":
+        """Return the columns of each of the chunk's files. It has several only with `join_files`."""
+        return [self]
+
     def is_parquet_branch(self, name: str) -> bool:
         return self.index.is_parquet
 

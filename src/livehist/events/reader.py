@@ -16,9 +16,11 @@ from livehist.events.decoding.baskets import compute_offsets
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index.block_ranges import BlockRange, is_shared
 from livehist.events.index.planning import plan_prediction
+from livehist.events.joined_columns import JoinedColumns
 from livehist.events.partitions import build_partition_values
 from livehist.events.sources import Source, is_local
 from livehist.model.files import ColumnPrediction, FileRecord, ReadHints
+from livehist.model.joined_files import is_joined, list_file_ranges
 from livehist.model.partitions import PartitionTypes
 
 MAX_READAHEAD_COUNT = 16
@@ -72,6 +74,14 @@ class EventReader:
         The friends and selected entries of `file` apply only with `open_friend`, and its partition columns only with
         `partition_types` as well.
         """
+        if open_friend is not None and is_joined(file):
+            members = [
+                self.open_chunk(
+                    source if index is None else open_friend(index), member, first, end, open_friend, partition_types
+                )
+                for member, first, end, index in list_file_ranges(file, start, stop)
+            ]
+            return JoinedColumns(file, start, stop, members, self._cache)
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
         fetcher = self._prefetches.pop((get_file_key(file), start, stop), None)
@@ -96,6 +106,8 @@ class EventReader:
 
         Reads run in the order of their start. The daemon prefetches the chunks that it caches.
         """
+        if is_joined(file):
+            return False
         if (key := (get_file_key(file), start, stop)) not in self._prefetches:
             if source.read_cached_blocks and not is_local(source):
                 return False

@@ -74,7 +74,14 @@ def sum_runs(events: Any, branch: str = "genEventSumw", *, weight: str | None = 
         raise InvalidRequestError(
             "the data set has files without events, whose sums would be missing; submit with empty_files=True"
         )
-    totals = _sum_product(columns, tree, branch, *filter(None, [weight]))
+    with columns.guard_read():
+        shares = [_sum_share(member, tree, branch, *filter(None, [weight])) for member in columns.list_members()]
+    shares = [share for share in shares if share is not None]
+    return sum(shares[1:], shares[0]) if shares else None
+
+
+def _sum_share(columns: ChunkColumns, tree: str, *names: str) -> Any:
+    totals = _sum_product(columns, tree, *names)
     if not totals.size:
         return None
     entry_count = columns.file.entry_count

@@ -34,6 +34,8 @@ from livehist.model.derived import BLOCK_BYTES, ColumnNotes, DerivedPart, Encodi
 from livehist.model.derived_values import SelectedEntries, StoredRows
 from livehist.model.entries import encode_entries, list_entries
 from livehist.model.failures import AnalysisRefusedError
+from livehist.model.joined_files import list_file_ranges
+from livehist.model.queries import QueryOptions
 from livehist.outputs.derived import EntryList, Rows
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 from livehist.outputs.nodes.mapping import prefix_error
@@ -128,11 +130,11 @@ def copy_table(columns: ChunkColumns, rows: Rows) -> Table | None:
 class DerivedOutputs:
     """`position` is that of `chunk` in its run."""
 
-    def __init__(self, channel: ReadChannel, position: int, chunk: Chunk, is_sampled: bool = False) -> None:
+    def __init__(self, channel: ReadChannel, position: int, chunk: Chunk, options: QueryOptions) -> None:
         self._channel = channel
         self._position = position
         self._chunk = chunk
-        self._is_sampled = is_sampled
+        self._options = options
         self._friend_names: set[str] = set()
 
     def store_outputs(self, value: Any, columns: ChunkColumns, depth: int = 0) -> Any:
@@ -200,8 +202,10 @@ class DerivedOutputs:
         return StoredRows({rows.name: len(records)})
 
     def _check_friend(self, rows: Rows, columns: ChunkColumns) -> None:
-        if self._chunk.file.entries or self._is_sampled:
+        if self._chunk.file.entries or self._options.sample not in (None, 1):
             raise OutputError(f"Friend {rows.name!r} needs every event, so its query cannot have entries= or sample=")
+        if self._options.join_files:
+            raise OutputError(f"Friend {rows.name!r} is stored per file, so its query cannot have join_files=True")
         if len(rows.records) != (event_count := self._chunk.stop - self._chunk.start):
             raise OutputError(f"Friend {rows.name!r} needs one row per event: {event_count}, not {len(rows.records)}")
         if shared_names := sorted(set(rows.records.fields).intersection(columns.file_schema.names)):
@@ -212,11 +216,15 @@ class DerivedOutputs:
 
     def _select_entries(self, entry_list: EntryList) -> SelectedEntries:
         chunk = self._chunk
-        entries = list_entries(chunk.file.entries, chunk.start, chunk.stop)
-        if len(entry_list.mask) != len(entries):
-            raise OutputError(f"EntryList needs one boolean per event: {len(entries)}, not {len(entry_list.mask)}")
-        selected = BitMap(array.array("I", entries[entry_list.mask].astype("I").tobytes()))
-        return SelectedEntries([(chunk.dataset, chunk.file.name, chunk.file.content_key, encode_entries(selected))])
+        if len(mask := entry_list.mask) != (event_count := len(chunk.list_entries())):
+            raise OutputError(f"EntryList needs one boolean per event: {event_count}, not {len(mask)}")
+        selections = []
+        for file, start, stop, _ in list_file_ranges(chunk.file, chunk.start, chunk.stop):
+            entries = list_entries(file.entries, start, stop)
+            selected = BitMap(array.array("I", entries[mask[: len(entries)]].astype("I").tobytes()))
+            selections.append((chunk.dataset, file.name, file.content_key, encode_entries(selected)))
+            mask = mask[len(entries) :]
+        return SelectedEntries(selections)
 
     def _store_table(self, target: Target, encoding: Encoding, table: Table) -> None:
         """The executor builds the index, because no process outside its sandbox may parse its file."""

@@ -51,8 +51,9 @@ from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
 from livehist.model.derived import DerivedPart, Target
+from livehist.model.joined_files import list_file_ranges
 from livehist.model.metadata import decode_metadata
-from livehist.model.queries import ChunkFailure, Job, Usage
+from livehist.model.queries import ChunkFailure, Job, QueryOptions, Usage
 from livehist.outputs.derived import capture_tables
 from livehist.outputs.partial import Partial
 from livehist.shipping.query_environment import QueryEnvironment
@@ -71,8 +72,11 @@ class _UnreadableChunkError(BaseException):
 
 def _build_metadata(job: Job, chunk: Chunk) -> dict[str, Any]:
     metadata: dict[str, Any] = decode_metadata(job.metadata_by_dataset.get(chunk.dataset, {}))
+    metadata["dataset"] = chunk.dataset
+    if job.options.join_files:  # No key may seem to describe all events if it describes only one file.
+        ranges = list_file_ranges(chunk.file, chunk.start, chunk.stop)
+        return metadata | {"files": [(item.file.name, item.start, item.stop) for item in ranges]}
     return metadata | {
-        "dataset": chunk.dataset,
         "filename": chunk.file.name,
         "treename": chunk.file.tree,
         "entrystart": chunk.start,
@@ -278,7 +282,7 @@ class Executor:
     ) -> ChunkFailure | None:
         try:
             open_part = self._sources.select_chunk(0).open_friend
-            DerivedOutputs(self._read_channel, 0, chunk).combine_parts(*combination, open_part)
+            DerivedOutputs(self._read_channel, 0, chunk, QueryOptions()).combine_parts(*combination, open_part)
         except LivehistError as error:
             return failures.build_read_failure(chunk, error)
         total.coverage.add(chunk.index)
@@ -379,7 +383,7 @@ class Executor:
                 value = self._probes.run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)
             if columns.read_error is not None:
                 raise columns.read_error
-            derived_outputs = DerivedOutputs(channel, position, part, job.options.sample not in (None, 1))
+            derived_outputs = DerivedOutputs(channel, position, part, job.options)
             value = derived_outputs.store_outputs(value, columns)
             if output_directory is not None:
                 derived_outputs.store_directory(self._working_directory.path / output_directory, output_directory)

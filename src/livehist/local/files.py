@@ -7,6 +7,8 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+from msgspec.structs import replace
+
 from livehist.catalog.file_lists import DatasetSpec, has_suffix, parse_dataset, parse_fileset
 from livehist.catalog.friend_pairing import ListedFiles
 from livehist.catalog.friends import attach_files
@@ -19,6 +21,7 @@ from livehist.events.listing import expand_url, join_location, list_files
 from livehist.events.wildcards import resolve_parent_directories
 from livehist.file_service.patterns import has_wildcard_above, is_explicit_path, make_relative, prefer_literal_names
 from livehist.model.catalog_messages import EXTERNAL_ROOT, MAX_CONCURRENT_URL_SCANS, Descriptions, ScanDepth
+from livehist.model.chunks import Chunk
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
 
@@ -32,6 +35,19 @@ def locate_file(name: str, root: str | None) -> str:
     if is_url(name):
         return name
     return os.path.abspath(name) if root is None else join_location(root, name)
+
+
+def locate_friends(chunk: Chunk, root: str | None) -> Chunk:
+    """Give the chunk's friends and joined files replicas that are paths or URLs. A computed friend has a path."""
+    parts = (
+        part if part.file.alignment else replace(part, file=_locate_record(part.file, root))
+        for part in chunk.file.friends
+    )
+    return replace(chunk, file=replace(chunk.file, friends=tuple(parts)))
+
+
+def _locate_record(file: FileRecord, root: str | None) -> FileRecord:
+    return replace(file, replicas=(locate_file(file.replicas[0], root),))
 
 
 def _expand_local_glob(pattern: str) -> list[str]:

@@ -51,6 +51,7 @@ from livehist.local.files import (
     describe_datasets,
     index_file,
     locate_file,
+    locate_friends,
     parse_paths,
 )
 from livehist.local.splits import assign_splits
@@ -180,6 +181,7 @@ class _LocalRun:
 
     def process_chunks(self) -> None:
         while chunks := list(itertools.islice(self._pending.values(), _PACKET_CHUNK_COUNT)):
+            chunks = [locate_friends(chunk, self._root) for chunk in chunks]
             spec = RunSpec(self._job, chunks, list(map(self._prepare_file, chunks)), is_divisible=True)
             self._add_result(self._pool.execute_run(spec))
 
@@ -293,6 +295,7 @@ def run_local(
     fraction: float | None = None,
     sample: float | None = None,
     empty_files: bool = False,
+    join_files: bool = False,
     on_error: Literal["fail", "skip", "debug"] = "fail",
     files: Iterable[PathArgument] = (),
     modules: Iterable[str | ModuleType] = (),
@@ -327,6 +330,7 @@ def run_local(
         sample=sample and float(sample),
         output_directory=output_directory,
         empty_files=bool(empty_files),
+        join_files=bool(join_files),
         on_error="skip" if on_error == "skip" else "fail",
         plan_version=PLAN_VERSION,
         split_version=SPLIT_VERSION if chunk_size is None and splits is None else 0,

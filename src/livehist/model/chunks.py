@@ -29,6 +29,7 @@ from livehist.model.entries import (
     slice_entries,
 )
 from livehist.model.files import FileRecord
+from livehist.model.joined_files import is_joined, join_small_files, list_file_ranges
 from livehist.model.partitions import PartitionTypes, infer_partition_types
 from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks, sample_events
 from livehist.model.subchunks import (
@@ -242,6 +243,12 @@ def _narrow_file(file: FileRecord, start: int, stop: int) -> FileRecord:
     )
 
 
+def _list_named_ranges(file: FileRecord, start: int, stop: int) -> list[tuple[str, int, int]]:
+    if is_joined(file):
+        return [(item.file.name, item.start, item.stop) for item in list_file_ranges(file, start, stop)]
+    return [(file.name, *item) for item in list_ranges(file.entries, start, stop)]
+
+
 def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
     create_hasher, digests = hashlib.blake2s(digest_size=8).copy, bytearray()  # `copy` is faster than the constructor.
     for file in files:
@@ -274,6 +281,7 @@ class ChunkPlan:
     """Every chunk of a query. `max_events` and `fraction` keep only the first events of each data set,
     and `sample` a fraction of those that is spread over all of them. With `empty_files`, a data set ends with an empty
     chunk for each file without entries; with a limit, for the same fraction of those files as of its events.
+    With `join_files`, a chunk may have several small files.
 
     A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand. Its methods
     also accept the indexes of subchunks.
@@ -288,6 +296,7 @@ class ChunkPlan:
         sample: float | None = None,
         version: int = PLAN_VERSION,
         empty_files: bool = False,
+        join_files: bool = False,
     ) -> None:
         self.shared_files = find_shared_files(files_by_dataset)  # Includes those of which no entry is read.
         self._partition_types = {name: infer_partition_types(files) for name, files in files_by_dataset.items()}
@@ -311,6 +320,7 @@ class ChunkPlan:
                 select_sample = sample_chunks if version <= 2 else sample_events
                 rows = select_sample(_split_files(files, counts, size, version == FIXED_CHUNKS_PLAN_VERSION), sample)
             rows = _apply_selections(rows, files)
+            rows = join_small_files(rows, files, chunk_size, MAX_CALL_BYTES) if join_files else rows
             rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
         rows, file_hashes = np.concatenate(rows_by_dataset), _hash_names(self._files)
@@ -424,9 +434,9 @@ class ChunkPlan:
         rows = rows[np.lexsort((rows[:, 1], self._ranks[to_array(coverage) & PLAN_INDEX_MASK])), :3]
         for file_index, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
             dataset, file = self._datasets[file_index], self._files[file_index]
-            for start, stop in list_ranges(file.entries, chunk_start, chunk_stop):
-                is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, file.name)
-                ranges.append((dataset, file.name, ranges.pop()[2] if is_adjacent else start, stop))
+            for name, start, stop in _list_named_ranges(file, chunk_start, chunk_stop):
+                is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, name)
+                ranges.append((dataset, name, ranges.pop()[2] if is_adjacent else start, stop))
         return ranges
 
     def _select_rows(self, chunks: BitMap) -> Integers:

@@ -9,6 +9,9 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.files import DatasetInfo, Manifest
 from livehist.model.queries import QueryOptions
 
+TINY_FILE_EVENT_COUNT = 2_000
+MIN_TINY_FILE_COUNT = 100
+
 
 class PlanKey(Struct, frozen=True, array_like=True):
     dataset_names: tuple[str, ...]
@@ -19,6 +22,7 @@ class PlanKey(Struct, frozen=True, array_like=True):
     sample: float | None
     version: int
     empty_files: bool = False
+    join_files: bool = False
 
     @classmethod
     def from_query(cls, datasets: Sequence[DatasetInfo], options: QueryOptions) -> Self:
@@ -32,11 +36,21 @@ class PlanKey(Struct, frozen=True, array_like=True):
             options.sample,
             options.plan_version,
             options.empty_files,
+            options.join_files,
         )
 
     def build_plan(self, manifests: Sequence[Manifest]) -> ChunkPlan:
         """`manifests` are the contents of `manifest_blobs`."""
         files = {name: manifest.files for name, manifest in zip(self.dataset_names, manifests, strict=True)}
-        return ChunkPlan(
-            files, self.chunk_size, self.max_events, self.fraction, self.sample, self.version, self.empty_files
-        )
+        limits = self.max_events, self.fraction, self.sample
+        return ChunkPlan(files, self.chunk_size, *limits, self.version, self.empty_files, self.join_files)
+
+
+def suggest_joining(datasets: Sequence[DatasetInfo], options: QueryOptions) -> str | None:
+    """Return a line for the timeline of a query whose calls probably cost more than their events."""
+    tiny_datasets = [item for item in datasets if 0 < item.event_count < TINY_FILE_EVENT_COUNT * item.file_count]
+    file_count = sum(item.file_count for item in tiny_datasets)
+    if options.join_files or file_count < max(MIN_TINY_FILE_COUNT, 2 * len(tiny_datasets)):
+        return None
+    mean_count = sum(item.event_count for item in tiny_datasets) // file_count
+    return f"{file_count:,} files have {mean_count:,} events on average; join_files=True would need fewer calls"

@@ -69,6 +69,7 @@ class QueryOptions(Struct, frozen=True):
     sample: float | None = None
     output_directory: str | None = None
     empty_files: bool = False
+    join_files: bool = False
     on_error: Literal["fail", "skip"] = "fail"
     reuse: bool = False
     has_dataset_totals: bool = False  # The leader sets it; see `outputs.dataset_totals`.
@@ -97,6 +98,7 @@ class QueryOptions(Struct, frozen=True):
             self.sample,
             self.plan_version,
             self.empty_files,
+            self.join_files,
         )
 
 

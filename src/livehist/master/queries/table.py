@@ -41,7 +41,7 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit, UserUsage
 from livehist.model.codec import Buffer, encode
 from livehist.model.files import DatasetInfo
-from livehist.model.plans import PlanKey
+from livehist.model.plans import PlanKey, suggest_joining
 from livehist.model.queries import QueryInfo, Status
 from livehist.storage.blobs.replication import MAX_WRITES_PER_OWNER
 from livehist.storage.metadata.request_log import Commit
@@ -395,7 +395,10 @@ class QueryTable:
         )
         # Sites may hold outputs of an earlier submission of this query that was never saved, with another plan.
         attempt = int(secrets.token_hex(6), 16)
-        return StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info, attempt), self._storage)
+        query = StoredQuery(definition, QueryState(RECORD_FORMAT_VERSION, info, attempt), self._storage)
+        if hint := suggest_joining(datasets, request.options):
+            query.record_event(hint)
+        return query
 
     async def _store_artifact(self, query: StoredQuery, digest: str, artifact: bytes) -> None:
         # Concurrent submissions often have modules in common.

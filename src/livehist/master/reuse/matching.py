@@ -9,12 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from livehist.model.chunks import MAX_CHUNK_COUNT, Chunk, ChunkPlan
+from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import FileRecord
+from livehist.model.subchunks import PLAN_INDEX_MASK
 from livehist.outputs.nodes.ranks import RankMap
 
 MAX_MATCHED_CHUNK_COUNT = 500_000  # Each takes 10 microseconds of the leader. Equal plans need no matching.
-_PLAN_INDEX_MASK = (1 << MAX_CHUNK_COUNT.bit_length()) - 1
 # A field that is not named here is part of the identity.
 _POSITION_FIELDS = {"index", "rank", "file", "has_moments", "has_failed_slowly"}
 _LOCATION_FIELDS = {"replicas", "revisions", "index_digest", "stamp", "cluster_boundaries", "friends"}
@@ -32,8 +32,8 @@ class ChunkMap(NamedTuple):
 
     def map_indexes(self, chunks: BitMap) -> list[int]:
         indexes = np.asarray(chunks.to_array(), np.int64)
-        positions = self.old_indexes.searchsorted(indexes & _PLAN_INDEX_MASK)
-        return list((indexes & ~_PLAN_INDEX_MASK | self.new_indexes[positions]).tolist())
+        positions = self.old_indexes.searchsorted(indexes & PLAN_INDEX_MASK)
+        return list((indexes & ~PLAN_INDEX_MASK | self.new_indexes[positions]).tolist())
 
 
 class ChunkMismatchError(Exception):
@@ -42,7 +42,7 @@ class ChunkMismatchError(Exception):
 
 def select_dataset(plan: ChunkPlan, chunks: BitMap, dataset: str) -> BitMap:
     indexes = np.asarray(chunks.to_array())
-    return BitMap(indexes[np.isin(indexes & _PLAN_INDEX_MASK, plan.chunks_by_dataset[dataset].to_array())].tolist())
+    return BitMap(indexes[np.isin(indexes & PLAN_INDEX_MASK, plan.chunks_by_dataset[dataset].to_array())].tolist())
 
 
 def _identify_file(file: FileRecord) -> Hashable:
@@ -70,7 +70,7 @@ class ChunkMatcher:
         if max(len(chunks), len(self._plan.all_chunks)) > MAX_MATCHED_CHUNK_COUNT:
             raise ChunkMismatchError(f"a changed query may have only {MAX_MATCHED_CHUNK_COUNT:,} chunks")
         rows, has_equal_moments = [], True
-        for old in old_plan.build_chunks(BitMap((np.asarray(chunks.to_array()) & _PLAN_INDEX_MASK).tolist())):
+        for old in old_plan.build_chunks(BitMap((np.asarray(chunks.to_array()) & PLAN_INDEX_MASK).tolist())):
             if (new := self._chunks_by_identity.get(_identify_chunk(old))) is None:
                 raise ChunkMismatchError(
                     f"its total includes entries [{old.start}, {old.stop}) of {old.file.name:.200}, "
