@@ -15,16 +15,16 @@ import uvloop
 from benchmarks import workloads
 from examples import adl_awkward
 from livehist.events.files import describe_file
+from livehist.executor import spawn
 from livehist.model.chunks import ChunkPlan
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
 from livehist.system.hash_secret import get_hash_secret
 from livehist.testing.generator import WIDE_FILLER_COUNT, generate_dataset
-from livehist.worker.executors import templates
 from livehist.worker.executors.pool import ExecutorPool
 
-DEFAULT_TUNABLES = dict(templates.ALLOCATOR_TUNABLES)
+DEFAULT_TUNABLES = dict(spawn.ALLOCATOR_TUNABLES)
 TUNABLES_BY_LABEL = {
     "stock glibc": {},
     "huge pages only": {"hugetlb": 1},
@@ -108,7 +108,7 @@ async def run_benchmarks(directory):
         nodes, start_times = {label: Node(root, stack) for label in TUNABLES_BY_LABEL}, []
         for label, node in nodes.items():
             start = time.perf_counter()
-            with mock.patch.dict(templates.ALLOCATOR_TUNABLES, TUNABLES_BY_LABEL[label], clear=True):
+            with mock.patch.dict(spawn.ALLOCATOR_TUNABLES, TUNABLES_BY_LABEL[label], clear=True):
                 await node.pool.start()
             start_times.append(time.perf_counter() - start)
         report_times("template start", start_times)

@@ -15,9 +15,9 @@ import numpy as np
 import xxhash
 
 from livehist import fill_variations
+from livehist.executor.spawn import ALLOCATOR_TUNABLES
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.fills.patches import install_fast_fills
-from livehist.worker.executors.templates import ALLOCATOR_TUNABLES
 
 LABELS = [f"variation_{index}" for index in range(100)]
 CHUNK_COUNT = 8

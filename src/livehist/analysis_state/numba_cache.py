@@ -120,6 +120,7 @@ class SharingDispatcher(registry.CPUDispatcher):
             return  # numba's key lacks the globals, which another query may have set differently.
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
             super().enable_caching()
+        with suppress(RuntimeError):  # The function has no source file.
             self._cache = _CacheChain(_open_installed_cache(self.py_func), self._cache)
 
     def compile(self, signature: Any) -> Any:

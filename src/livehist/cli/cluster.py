@@ -1,6 +1,7 @@
 """`livehist cluster` and the commands that run one node."""
 
 import contextlib
+import gc
 import os
 import shlex
 import signal
@@ -56,7 +57,10 @@ def run_worker(
         raise InvalidRequestError("pass exactly one of --config and --join-token-file")
     values = parse_toml_assignments("--set", settings or []) | omit_unset(slot_count=slots, idle_timeout=idle_timeout)
     if join_token_file is not None:
-        _limit_blas_threads()
+        from livehist.executor.spawn import spawn_early_template
+
+        spawn_early_template()  # It needs longer than the daemon, whose imports then overlap with its own.
+        _prepare_daemon_imports()
         from livehist.deploy.pool_worker import run_pool_worker
 
         run_pool_worker(join_token_file, None if outbound_only else _parse_port_range(port_range or "0"), values)
@@ -64,6 +68,15 @@ def run_worker(
         raise InvalidRequestError("with --config, all settings belong in that file")
     elif config is not None:
         _run_node(config, "worker")
+
+
+def precompile_kernels() -> None:
+    """Compile livehist's kernels into this installation, so that workers start without doing that."""
+    import asyncio
+
+    from livehist.deploy import precompilation
+
+    asyncio.run(precompilation.precompile_kernels())
 
 
 @cluster_app.command("init")
@@ -175,13 +188,14 @@ def _run_node(config_path: Path, role: str) -> None:
     if config.role != role:
         raise InvalidRequestError(f"{config_path} configures a {config.role}, not a {role}")
 
-    _limit_blas_threads()
+    _prepare_daemon_imports()
     from livehist.deploy.daemon import run_node
 
     run_node(config)
 
 
-def _limit_blas_threads() -> None:
+def _prepare_daemon_imports() -> None:
+    gc.disable()  # Until `configure_collector`.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # A daemon uses no BLAS, so numpy need not start a thread per core.
 
 

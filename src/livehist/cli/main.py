@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from livehist.cli import admin, analysis, datasets, demo, diagnostics, pools, queries
-from livehist.cli.cluster import cluster_app, run_master, run_submaster, run_worker
+from livehist.cli.cluster import cluster_app, precompile_kernels, run_master, run_submaster, run_worker
 from livehist.cli.terminal import print_error, print_line
 from livehist.errors import IncompleteResultError, LivehistError, QueryCancelledError
 
@@ -39,6 +39,7 @@ app.command("forget-root", rich_help_panel="Administration")(admin.forget_storag
 app.command("master", rich_help_panel="Administration")(run_master)
 app.command("submaster", rich_help_panel="Administration")(run_submaster)
 app.command("worker", rich_help_panel="Administration")(run_worker)
+app.command("precompile", rich_help_panel="Administration")(precompile_kernels)
 
 
 def _print_version(is_requested: bool) -> None:

@@ -187,7 +187,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         pools.append(pool)
         return pool
 
-    file_service.start()
+    if not pool_name:  # A pool worker scans little, and the scanner's imports would delay its first chunk.
+        file_service.start()
     watchdog, store_watchdog = _create_watchdogs(config)
     server: WorkerServer = WorkerServer(
         name=config.name,

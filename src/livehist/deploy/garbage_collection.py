@@ -17,6 +17,7 @@ CHECK_INTERVAL_SECONDS = 1.0
 def configure_collector() -> None:
     gc.freeze()
     gc.set_threshold(*_THRESHOLDS)
+    gc.enable()
 
 
 async def collect_periodically() -> None:

@@ -17,13 +17,16 @@ def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_DFL)  # `nohup` ignores it.
     set_parent_death_signal(signal.SIGHUP, daemon_pid)
     gc.set_threshold(50_000, 5, 20)
+    gc.disable()  # The imports leave little garbage, and the template ends its start with a full collection.
     install_patches()  # Before any module that defines numba functions is imported.
 
     from livehist.executor.template import Template
     from livehist.system.channel import BlockingChannel
 
     with suppress(ConnectionError):
-        Template(BlockingChannel(channel_descriptor)).serve_requests()
+        template = Template(BlockingChannel(channel_descriptor))
+        gc.enable()
+        template.serve_requests()
 
 
 if __name__ == "__main__":

@@ -97,10 +97,15 @@ class BlockingChannel:
 
 
 class AsyncChannel:
-    """The daemon's end of a new channel. `peer_socket` is passed to the other process and then closed."""
+    """The daemon's end of a new channel. `peer_socket` is passed to the other process and then closed.
 
-    def __init__(self) -> None:
-        self.socket, self.peer_socket = socket.socketpair()
+    With `connected_socket`, that has happened already.
+    """
+
+    def __init__(self, connected_socket: socket.socket | None = None) -> None:
+        self.socket, self.peer_socket = (
+            (connected_socket, connected_socket) if connected_socket else socket.socketpair()
+        )
         self.socket.setblocking(False)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
         self._loop = asyncio.get_running_loop()

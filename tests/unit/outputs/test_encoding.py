@@ -183,7 +183,7 @@ print(sorted({"awkward", "boost_histogram", "coffea", "hist", "numba", "uproot"}
 
 def test_kernel_cache_skips_unwritable_paths_and_replaces_corrupt_files(tmp_path, monkeypatch):
     results = iter([b"first", b"second", b"third"])
-    monkeypatch.setattr(object_code, "_run_compiler", lambda _: next(results))
+    monkeypatch.setattr(object_code, "_run_compiler", lambda *_: next(results))
     group = object_code.KernelGroup.READING
     (tmp_path / "file").touch()
     paths = [tmp_path / "file" / "kernels.bin", tmp_path / "cache" / "kernels.bin"]

@@ -20,6 +20,7 @@ from typing import Any
 
 import llvmlite
 
+from livehist.environment.profile import build_profile_environment
 from livehist.errors import LivehistError
 from livehist.system.access_rules import get_user_cache_directory
 
@@ -32,6 +33,7 @@ _SOURCE_NAMES = (
     "fills/kernel_source.py",
     "fast_numpy/kernel_source.py",
 )
+_CPU_VARIABLE = "LIVEHIST_KERNEL_CPU"  # Set only in the compiler of portable code.
 _DIGEST_SIZE = hashlib.sha256().digest_size
 
 
@@ -45,6 +47,8 @@ class KernelGroup(StrEnum):
 def _get_cpu_options() -> dict[str, str]:
     import llvmlite.binding as llvm
 
+    if cpu_name := os.environ.get(_CPU_VARIABLE):
+        return {"cpu": cpu_name, "features": ""}
     return {"cpu": llvm.get_host_cpu_name(), "features": llvm.get_host_cpu_features().flatten()}
 
 
@@ -68,11 +72,13 @@ def _list_cache_paths(group: KernelGroup, cpu_key: str) -> list[Path]:
     ]
 
 
-def _run_compiler(group: KernelGroup) -> bytes:
+def _run_compiler(group: KernelGroup, variables: dict[str, str] | None) -> bytes:
     # The kernels give the same bits on every CPU, so the numeric profile's NUMBA_CPU_NAME need not slow them.
     environment = {name: value for name, value in os.environ.items() if not name.startswith("NUMBA_")}
     command = [sys.executable, "-P", "-m", "livehist.outputs.kernels.source", group]
-    process = subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True)
+    process = subprocess.run(
+        command, env=environment | (variables or {}), stdin=subprocess.DEVNULL, capture_output=True
+    )
     if process.returncode:
         raise LivehistError(f"cannot compile the output kernels:\n{process.stderr.decode(errors='replace')}")
     return process.stdout
@@ -87,7 +93,7 @@ def _read_cached_code(path: Path) -> bytes | None:
     return None
 
 
-def get_object_code(group: KernelGroup, cache_paths: list[Path]) -> bytes:
+def get_object_code(group: KernelGroup, cache_paths: list[Path], variables: dict[str, str] | None = None) -> bytes:
     """Read the code from any of `cache_paths`, or compile it and store it in the first that is writable."""
     code = next(filter(None, map(_read_cached_code, cache_paths)), None)
     for path in cache_paths:
@@ -98,9 +104,20 @@ def get_object_code(group: KernelGroup, cache_paths: list[Path]) -> bytes:
             with path.open("ab") as lock_file:
                 fcntl.flock(lock_file, fcntl.LOCK_EX)  # Processes that start together compile only once.
                 if not (code := _read_cached_code(path)):
-                    code = _run_compiler(group)
+                    code = _run_compiler(group, variables)
                     path.write_bytes(hashlib.sha256(code).digest() + code)
-    return code or _run_compiler(group)
+    return code or _run_compiler(group, variables)
+
+
+def _get_portable_cpu() -> str:
+    return build_profile_environment()["NUMBA_CPU_NAME"]
+
+
+def compile_portable_code(group: KernelGroup) -> None:
+    """Cache code for every CPU of the numeric profile. A machine without code of its own then compiles none."""
+    cpu_name = _get_portable_cpu()
+    variables = {_CPU_VARIABLE: cpu_name, "NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": ""}
+    get_object_code(group, _list_cache_paths(group, cpu_name), variables)
 
 
 @functools.cache
@@ -108,7 +125,9 @@ def create_engine(group: KernelGroup) -> Any:
     """Return an LLVM execution engine that holds the kernels. Their addresses are valid for as long as it exists."""
     import llvmlite.binding as llvm
 
-    code = get_object_code(group, _list_cache_paths(group, _compute_key(_get_cpu_options())))
+    paths = _list_cache_paths(group, _compute_key(_get_cpu_options()))
+    cached_codes = map(_read_cached_code, [*paths, *_list_cache_paths(group, _get_portable_cpu())])
+    code = next(filter(None, cached_codes), None) or get_object_code(group, paths)
     engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), create_target_machine())
     engine.add_object_file(llvm.ObjectFileRef.from_data(code))
     engine.finalize_object()

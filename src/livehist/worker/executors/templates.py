@@ -17,10 +17,11 @@ from typing import NamedTuple
 import psutil
 from msgspec.structs import replace
 
-from livehist.analysis_state.environment import SCRATCH_VARIABLES, build_template_environment
+from livehist.analysis_state.environment import SCRATCH_VARIABLES
 from livehist.errors import ProtocolError, RequirementsError, UnavailableError
 from livehist.executor import protocol
 from livehist.executor.protocol import COFFEA_LIBRARIES
+from livehist.executor.spawn import spawn_template
 from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import build_interpreter_arguments
@@ -30,8 +31,6 @@ from livehist.worker.executors.output_capture import OutputCapture
 
 logger = logging.getLogger(__name__)
 
-# Freed arrays stay in the heap, which uses transparent huge pages: see journal/executor-memory.md.
-ALLOCATOR_TUNABLES = {"mmap_threshold": 1 << 30, "trim_threshold": 1 << 30, "top_pad": 4 << 20, "hugetlb": 1}
 MAX_LIBRARY_TEMPLATE_COUNT = 4  # Unless more are in use.
 CALL_TIMEOUT_SECONDS = 60.0
 START_TIMEOUT_SECONDS = 600.0  # With another version of numba, the template compiles livehist's kernels.
@@ -49,8 +48,8 @@ class UserEnvironment(NamedTuple):
 class TemplateProcess:
     """Calls raise `ConnectionError` once the process has died. It exits with its executors when `channel` closes."""
 
-    def __init__(self) -> None:
-        self.channel = AsyncChannel()
+    def __init__(self, channel_socket: socket.socket | None = None) -> None:
+        self.channel = AsyncChannel(channel_socket)
         self.pid = 0
         self.executor_count = 0
         self.byte_count = 0  # When it became ready. A fork copies most of its parent's heap into huge pages.
@@ -215,18 +214,10 @@ class Templates:
         variables: dict[str, str],
         error_descriptor: int | None = None,
     ) -> TemplateProcess:
-        template, interpreter = TemplateProcess(), [*interpreter, *self._interpreter_arguments]
-        tunables = ":".join(f"glibc.malloc.{name}={value}" for name, value in ALLOCATOR_TUNABLES.items())
-        with template.channel.peer_socket as peer:
-            process = subprocess.Popen(
-                [*interpreter, "-P", "-m", "livehist.executor", str(peer.fileno()), str(os.getpid())],
-                env=build_template_environment() | {"GLIBC_TUNABLES": tunables} | variables,
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                stderr=error_descriptor,
-                pass_fds=[peer.fileno()],
-                process_group=0,  # Ctrl-C in the daemon's terminal does not reach it.
-            )
+        process, channel_socket = spawn_template(
+            [*interpreter, *self._interpreter_arguments], variables, error_descriptor
+        )
+        template = TemplateProcess(channel_socket)
         self._base, template.pid = (process, template), process.pid
         async with template.kill_on_timeout(START_TIMEOUT_SECONDS):
             await template.channel.send(settings)

@@ -1,0 +1,10 @@
+# An image for the workers of a pool. Run the masters from the same image, since all nodes need equal libraries.
+# In the source directory:
+#   docker build --file examples/worker.Dockerfile --tag livehist .
+#   apptainer build livehist.sif docker-daemon://livehist:latest
+FROM python:3.11-slim-bookworm
+COPY pyproject.toml README.md requirements.lock /source/
+COPY src /source/src
+RUN pip install --no-cache-dir --constraint /source/requirements.lock '/source[coffea,parquet,xrootd]' && livehist precompile
+USER nobody
+CMD ["livehist", "--help"]
