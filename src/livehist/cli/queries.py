@@ -3,12 +3,14 @@
 import contextlib
 import signal
 from datetime import timedelta
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Option
 
-from livehist.cli.options import LogScale, OutputPaths, PlotKey, ServeWeb, pass_client
+from livehist.cli.analysis import load_analysis
+from livehist.cli.options import LogScale, OutputPaths, PlotKey, ServeWeb, omit_unset, pass_client
 from livehist.cli.terminal import format_percentage, format_quantity, format_time, print_line, print_table
 
 if TYPE_CHECKING:
@@ -77,9 +79,15 @@ def cancel_query(client: "Client", query_id: str) -> None:
 
 @query_app.command("resume")
 @pass_client
-def resume_query(client: "Client", query_id: str) -> None:
-    """Process the ranges that a stopped or incomplete query lacks."""
-    print_line(client.get_query(query_id).resume().format_status())
+def resume_query(
+    client: "Client",
+    query_id: str,
+    analysis: Annotated[str | None, Option(metavar="FILE[:FUNCTION]", help="Continue with this code.")] = None,
+    files: Annotated[list[Path] | None, Option("--file", metavar="FILE", help="A data file of --analysis.")] = None,
+) -> None:
+    """Process the ranges that a stopped, incomplete or failed query lacks."""
+    query = client.get_query(query_id)
+    print_line(query.resume(analysis and load_analysis(analysis), **omit_unset(files=files)).format_status())
 
 
 @query_app.command("delete")

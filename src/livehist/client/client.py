@@ -36,8 +36,8 @@ from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
 from livehist.client.query_inputs import DatasetNames, ResolvedFiles, parse_inputs
 from livehist.client.settings import ClientSettings, resolve_settings
-from livehist.client.sources import describe_source, identify_submitter
-from livehist.environment.requirements import RequirementsArgument, load_requirements
+from livehist.client.submissions import build_submission, select_inline_artifacts, send_submission
+from livehist.environment.requirements import RequirementsArgument
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
@@ -57,8 +57,6 @@ from livehist.outputs.kernels.object_code import KernelGroup, compile_in_backgro
 from livehist.transport.interface import Response
 
 DEFAULT_RECONNECT_TIMEOUT = 300.0
-# Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
-INLINE_ARTIFACT_BYTES = 256 << 10
 MAX_SCAN_ATTEMPTS = 10
 MAX_CONCURRENT_SCANS = 8
 DISPLAY_TIMEOUT = 2.0
@@ -109,14 +107,6 @@ def _get_origin(info: DatasetInfo) -> Origin:
     if info.origin is None:
         raise InvalidRequestError(f"data set {info.name!r} was registered, not written by a query")
     return info.origin
-
-
-def _select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:
-    selected, byte_count = {}, 0
-    for digest, content in sorted(artifacts.items(), key=lambda item: len(item[1])):
-        if (byte_count := byte_count + len(content)) <= INLINE_ARTIFACT_BYTES:
-            selected[digest] = content
-    return selected
 
 
 class Client:
@@ -297,22 +287,14 @@ class Client:
         `skipped_files` has a message for each input that the caller has left out, and is stored with the query.
         `options` are the fields of `QueryOptions`.
         """
-        # Imported here because clients that only inspect the cluster should start quickly.
-        from livehist.environment.profile import get_profile
-        from livehist.shipping.bundle import build_bundle
-        from livehist.shipping.code_key import compute_code_key
-
         list_names = functools.cache(lambda: {info.name for info in self._fetch_datasets(has_metadata=False)})
         metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
-        code, artifacts = build_bundle(analysis, files, modules, environment)
-        name = str(name or getattr(analysis, "__name__", type(analysis).__name__))
-        request = messages.Submit(secrets.token_hex(8), name, code, metadata_by_dataset, query_options, get_profile())
-        request.source, request.submitter = describe_source(analysis, code), identify_submitter()
-        request.code_key = compute_code_key(code, artifacts)
-        request.requirements = load_requirements(requirements)
+        request, artifacts = build_submission(analysis, files, modules, environment, requirements)
+        request.name = str(name or request.name)
+        request.metadata_by_dataset, request.options = metadata_by_dataset, query_options
         request.friends = parse_friend_names(friends)
-        attached = _select_inline_artifacts(artifacts)
+        attached = select_inline_artifacts(artifacts)
         if entries is not None:
             request.entries_digest = _attach_artifact(attached, parse_entries(entries))
         if boundaries := {key: item.chunk_boundaries for key, item in resolved.items() if item.chunk_boundaries}:
@@ -332,12 +314,9 @@ class Client:
     def _send_submission(
         self, request: messages.Submit, attached: dict[str, bytes], artifacts: Mapping[str, bytes]
     ) -> Query:
-        while True:
-            response = self._connection.call(request, [encode(attached)])
-            missing = response.message.digests if isinstance(response.message, messages.MissingArtifacts) else []
-            if attached.keys() >= set(missing):
-                return Query(self, self._connection, self._plans, response.get_message(messages.Queries).queries[0])
-            attached |= {digest: artifacts[digest] for digest in missing}
+        return Query(
+            self, self._connection, self._plans, send_submission(self._connection, request, attached, artifacts)
+        )
 
     def get_query(self, query_id: str) -> Query:
         """Attach to a running or finished query."""

@@ -9,10 +9,12 @@ from concurrent.futures import Future, wait
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
+from livehist.client.code_replacement import replace_code
 from livehist.client.connection import LeaderConnection, run_in_thread
 from livehist.client.downloads import download_files
 from livehist.client.failures import Failure
 from livehist.client.plans import PlanCache
+from livehist.client.submissions import build_submission
 from livehist.client.view_contents import ViewContent
 from livehist.errors import (
     IncompleteResultError,
@@ -234,8 +236,17 @@ class Query:
         """End the query without a result."""
         return self._control("cancel")
 
-    def resume(self) -> QueryInfo:
-        """Process the ranges that a stopped or incomplete query lacks."""
+    def resume(self, analysis: Any = None, **shipping: Any) -> QueryInfo:
+        """Process the ranges that a stopped, incomplete or failed query lacks.
+
+        `analysis` replaces the query's code for those ranges, and the result is marked as mixed. That is refused unless
+        both versions give the same outputs for a sample of the saved chunks. `shipping` has the `files`, `modules`,
+        `environment` and `requirements` of `analysis`, as in `Client.submit`; only the last is inherited.
+        """
+        if analysis is not None:
+            return replace_code(self, self._connection, *build_submission(analysis, **shipping))
+        if shipping:
+            raise InvalidRequestError(f"resume takes {', '.join(shipping)} only together with analysis")
         return self._control("resume")
 
     def delete(self) -> None:

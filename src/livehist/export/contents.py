@@ -14,7 +14,7 @@ from hist.chunked import ChunkedHist
 
 from livehist.errors import OutputError
 from livehist.model.derived_values import SelectedEntries
-from livehist.model.queries import Status
+from livehist.model.queries import MIXED_CODE_NOTE, Status
 from livehist.model.scaling import convert_regular_array
 from livehist.model.user_classes import has_own_addition
 from livehist.model.view import View
@@ -55,6 +55,7 @@ def format_status(view: View) -> str:
             f"{name}={value}" for name in ("max_events", "fraction", "sample") if (value := getattr(options, name))
         ]
     causes += ["files were skipped"] if view.info.skipped_files else []
+    causes += [MIXED_CODE_NOTE] if view.info.is_mixed else []
     status = str(view.status) if is_complete(view) or view.status == Status.INCOMPLETE else "partial"
     if causes:
         status += f" ({', '.join(causes)})"
@@ -67,6 +68,7 @@ def summarize_view(view: View) -> dict[str, str | int]:
         "sequence": view.sequence,
         "status": str(view.status),
         "is_complete": is_complete(view),
+        "is_mixed": view.info.is_mixed,
         "event_count": view.event_count,
         "total_event_count": view.total_event_count,
         "dataset_event_count": sum(view.dataset_sizes.values()),

@@ -95,7 +95,7 @@ def write_png_file(view: View, path: Path) -> None:
     column_count = math.ceil(math.sqrt(len(histograms))) or 1
     row_count = math.ceil(len(histograms) / column_count) or 1
     figure = Figure(figsize=(1 + 5.5 * column_count, 0.5 + 4 * row_count), layout="constrained")
-    figure.suptitle(title, color="black" if is_complete(view) else "red")
+    figure.suptitle(title, color="black" if is_complete(view) and not view.info.is_mixed else "red")
     for number, (name, histogram) in enumerate(histograms, 1):
         panel = figure.add_subplot(row_count, column_count, number, title=escape_text(name))
         if histogram.ndim and all(histogram.shape):

@@ -168,7 +168,7 @@ def _write_ranges(file: Any, name: str, fields: Sequence[str], ranges: Sequence[
 
 
 def write_root_file(view: View, path: Path) -> None:
-    title_suffix = "" if is_complete(view) else f" [{format_status(view)}]"
+    title_suffix = "" if is_complete(view) and not view.info.is_mixed else f" [{format_status(view)}]"
     outputs = dict(iter_named_outputs(view.outputs, bins_sums=True))
     if names := [name for name, value in outputs.items() if is_histogram(value) and lacks_variances(value)]:
         warnings.warn(
@@ -187,6 +187,7 @@ def write_root_file(view: View, path: Path) -> None:
                 file[name] = format_json(value)
         counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
         summary = summarize_view(view) | counts | {"skipped_files": view.info.skipped_files}
+        summary |= {"coverage_by_version": view.coverage_by_version} if view.info.is_mixed else {}
         file[f"{METADATA_DIRECTORY}/summary"] = format_json(summary)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)
         _write_ranges(file, "missing", MissingRange._fields, view.missing)

@@ -50,6 +50,8 @@ def _serialize_view(view: View) -> dict[str, Any]:
     coverage.coverage = [event_range._asdict() for event_range in view.coverage]
     coverage.missing = [event_range._asdict() for event_range in view.missing]
     coverage.skipped_files = view.info.skipped_files
+    if view.info.is_mixed:
+        coverage.coverage_by_version = view.coverage_by_version
     coverage.other_outputs = {name: value for name, value in outputs.items() if name not in histograms}
     histograms[f"{METADATA_DIRECTORY}/coverage"] = coverage
     summary = {f"livehist_{key}": item for key, item in summarize_view(view).items()}

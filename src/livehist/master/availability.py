@@ -98,8 +98,7 @@ class Availability:
         self._failed_chunks.add(index)
         self._topology_version = None
         if failure.kind is FailureKind.SKIPPED:
-            self.skipped.add(index)
-            self.abandoned.add(index)
+            self.skip_chunks(BitMap([index]))
             return
         if failure.kind is not FailureKind.READ:
             self._record_crash(failure, site)
@@ -116,6 +115,10 @@ class Availability:
             return
         self._excluded[failure.replica][site.name].add(index)
         self._retry_at = min(self._retry_at, now + self._retry_seconds)
+
+    def skip_chunks(self, chunks: BitMap) -> None:
+        self.skipped |= chunks
+        self.abandoned |= chunks
 
     def record_progress(self, unfinished_count: int, remaining: BitMap, now: float) -> None:
         """Restart the timeout of failed reads if a chunk has finished, since their storage may have recovered."""

@@ -30,7 +30,7 @@ class ChunkAccess:
     async def handle_request(self, request: GetChunkSpec | ReadChunkFile, user: str) -> Reply:
         query = await self._table.get_query(request.query_id, user)
         if user != query.user:  # Not the administrator either, on whose machine the code would run.
-            raise AuthenticationError(f"only user {query.user!r} may debug query {query.id}")
+            raise AuthenticationError(f"only user {query.user!r} may fetch the code and files of query {query.id}")
         plan = await self._table.load_plan(query.plan_key)
         if (chunk := plan.find_chunk(request.chunk_index)) is None:
             raise InvalidRequestError(f"query {query.id} has no chunk with index {request.chunk_index}")

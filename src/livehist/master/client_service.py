@@ -153,10 +153,12 @@ class ClientService:
     async def _apply_mutation(self, message: messages.Mutation, user: str, commit: Commit) -> Message | None:
         get_own_query = functools.partial(self._table.get_query, user=user, is_change=True)
         match message:
-            case messages.ControlQuery(query_id, "resume"):
+            case messages.ControlQuery(query_id, "resume", code_query_id):
                 query = await get_own_query(query_id)
                 self._check_user_exists(query.user)
-                await self._runner.resume_query(query, commit)
+                await self._runner.resume_query(
+                    query, commit, await get_own_query(code_query_id) if code_query_id else None
+                )
                 await self.stop_revoked_queries([query])
             case messages.ControlQuery(query_id, action):
                 status = Status.STOPPED if action == "stop" else Status.CANCELLED

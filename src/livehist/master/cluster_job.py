@@ -10,7 +10,7 @@ from livehist.master.job_times import JobTimes
 from livehist.master.startup_errors import StartupErrors
 from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
 from livehist.model.queries import Job, Usage
-from livehist.model.subchunks import Division, find_division, select_subchunks
+from livehist.model.subchunks import Division, find_division, select_descendants, select_subchunks
 from livehist.scheduling.deliveries import DeliveryTimes
 from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
@@ -20,14 +20,20 @@ _EMPTY_PLAN = ChunkPlan({})
 
 
 class ClusterJob(PlannedJob):
-    """Until `set_plan`, sites keep their unsaved chunks, but get no grants and deliver no batches."""
+    """Until `set_plan`, sites keep their unsaved chunks, but get no grants and deliver no batches.
 
-    def __init__(self, spec: Job, saved: BitMap, usage: Usage, query_name: str = "") -> None:
+    With `selected` chunks, it skips all others.
+    """
+
+    def __init__(
+        self, spec: Job, saved: BitMap, usage: Usage, query_name: str = "", selected: BitMap | None = None
+    ) -> None:
         super().__init__(spec)
         self.query_name = query_name
         self.plan = _EMPTY_PLAN
         self.usage = usage
-        chunks, self._saved_subchunks = BitMap(range(MAX_CHUNK_COUNT)), select_subchunks(saved)
+        chunks, self._saved_subchunks = BitMap(range(MAX_CHUNK_COUNT)), select_subchunks(saved | (selected or saved))
+        self._selected = selected
         find_division(chunks, self._saved_subchunks).replace_chunks(chunks)
         self.ledger.add_chunks(chunks - saved)
         self.availability = Availability(self.plan)
@@ -71,12 +77,16 @@ class ClusterJob(PlannedJob):
     def explain_unreadable(self) -> dict[str, BitMap]:
         """Return, by reason, the unfinished chunks that wait for a readable replica."""
         unfinished = self.ledger.owned - self.ledger.claimed - self.ledger.received
-        return self.availability.explain_missing(unfinished & self.availability.blocked)
+        return self.availability.explain_missing((unfinished & self.availability.blocked) - self.availability.skipped)
 
     def set_plan(self, plan: ChunkPlan) -> None:
         """The job's own `plan` then has every subchunk that is saved or that a site has reported."""
         self.plan = plan.divide_chunks(find_division(plan.all_chunks, self._saved_subchunks | self.ledger.owned))
         self.availability = Availability(self.plan)
+        if self._selected is not None:
+            self.availability.skip_chunks(
+                self.plan.all_chunks - select_descendants(self.plan.all_chunks, self._selected)
+            )
         self.ledger.remove_chunks(self.ledger.owned - self.plan.all_chunks)
         self.table.set_event_counts(plan.compute_event_counts())
 

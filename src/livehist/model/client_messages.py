@@ -140,6 +140,13 @@ class GetManifest(Message):
     manifest_blob: str
 
 
+class Repetition(Struct, frozen=True):
+    """A query with the inputs of the query `query_id` processes only `chunks`, and so ends incomplete."""
+
+    query_id: str
+    chunks: BitMap
+
+
 class Submit(Mutation):
     """The payload is an encoded `dict[str, bytes]` of artifacts by digest.
 
@@ -165,6 +172,7 @@ class Submit(Mutation):
     boundaries_digest: str | None = None
     skipped_files: list[str] = []
     submitter: Submitter = Submitter()
+    repetition: Repetition | None = None
     code_key: bytes = b""  # From `compute_code_key`.
 
 
@@ -194,6 +202,7 @@ class ControlQuery(Mutation):
 
     query_id: str
     action: Literal["stop", "cancel", "resume"]
+    code_query_id: str | None = None  # Resume with the code of this query, which is a `Repetition`.
 
 
 class ShareQuery(Mutation):

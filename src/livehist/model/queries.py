@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE, ChunkPlan
@@ -15,6 +16,7 @@ from livehist.model.html import format_properties
 
 # The wheels of an environment, as sorted lines of a requirements file: "name==version --hash=sha256:digest".
 Lock = tuple[str, ...]
+MIXED_CODE_NOTE = "mixed code versions"
 
 
 class Status(StrEnum):
@@ -180,6 +182,13 @@ class Submitter(Struct, frozen=True, array_like=True):
     run: Annotated[str, Meta(max_length=16)] = ""
 
 
+class CodeVersion(Struct, frozen=True):
+    """The `chunks` that a query had computed with the analysis `source` when `resume` replaced that."""
+
+    source: str
+    chunks: BitMap
+
+
 class QueryInfo(Struct, frozen=True):
     """A query as of commit `sequence`. Times are Unix times; `committed_at` is that of this commit.
 
@@ -209,7 +218,13 @@ class QueryInfo(Struct, frozen=True):
     requirements: Lock = ()
     skipped_files: list[str] = []  # Why each input was left out before the submission, as by `skipbadfiles`.
     submitter: Submitter = Submitter()
+    earlier_versions: list[CodeVersion] = []
     reused_event_count: int = 0  # The part of `event_count` that earlier queries have computed.
+
+    @property
+    def is_mixed(self) -> bool:
+        """Whether several versions of the analysis contribute, of which only a sample of outputs was compared."""
+        return bool(self.earlier_versions)
 
     @property
     def sort_key(self) -> tuple[float, str]:
@@ -221,8 +236,10 @@ class QueryInfo(Struct, frozen=True):
         return all(map("\n".join(names).lower().__contains__, search.lower().split()))
 
     def format_status(self) -> str:
-        omission = " (files were skipped)" if self.skipped_files else ""
-        return f"Query {self.id} is {self.status}: {self.event_count:,} of {self.total_event_count:,} events{omission}"
+        notes = ["files were skipped"] * bool(self.skipped_files) + [MIXED_CODE_NOTE] * self.is_mixed
+        notes += [f"{self.reused_event_count:,} reused"] * bool(self.reused_event_count)
+        suffix = f" ({'; '.join(notes)})" if notes else ""
+        return f"Query {self.id} is {self.status}: {self.event_count:,} of {self.total_event_count:,} events{suffix}"
 
     def _repr_html_(self) -> str:
         properties = {
@@ -231,6 +248,7 @@ class QueryInfo(Struct, frozen=True):
             "User": self.user,
             "Status": self.status,
             "Error": self.error,
+            "Warning": MIXED_CODE_NOTE if self.is_mixed else None,
             "Skipped files": "; ".join(self.skipped_files) or None,
             "Data sets": ", ".join(dataset.name for dataset in self.datasets),
             "Events": f"{self.event_count:,} of {self.total_event_count:,}",

@@ -13,7 +13,7 @@ from pyroaring import BitMap
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.entries import SharedFiles
 from livehist.model.html import format_table
-from livehist.model.queries import QueryInfo
+from livehist.model.queries import MIXED_CODE_NOTE, CodeVersion, QueryInfo
 from livehist.model.subchunks import list_second_halves, select_subchunks
 
 # The items of a partial's moments; see `outputs.chunk_moments`.
@@ -151,7 +151,7 @@ class View:
         split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
         samples = {
             name: DatasetSample.from_counts(sizes[name], *self._plan.list_event_counts(chunks), split_counts[name])
-            for name, chunks in self._covered_chunks_by_dataset.items()
+            for name, chunks in self.covered_chunks_by_dataset.items()
         }
         moments = self._build_moments()
         scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()), moments.get(UNMEASURED_PATHS_KEY, ()))
@@ -160,6 +160,18 @@ class View:
     @cached_property
     def coverage(self) -> list[EventRange]:
         return list(iter_event_ranges(self._plan.list_ranges(self._covered_chunks), self._plan.shared_files))
+
+    @cached_property
+    def coverage_by_version(self) -> list[tuple[str, list[EventRange]]]:
+        """The `source` of each version of the analysis, oldest first, with its part of `coverage`."""
+        versions = self.info.earlier_versions
+        latest = CodeVersion(
+            self.info.source, self._covered_chunks.difference(BitMap(), *(item.chunks for item in versions))
+        )
+        return [
+            (item.source, list(iter_event_ranges(self._plan.list_ranges(item.chunks), self._plan.shared_files)))
+            for item in (*versions, latest)
+        ]
 
     @cached_property
     def missing(self) -> list[MissingRange]:
@@ -175,7 +187,7 @@ class View:
         )
 
     @cached_property
-    def _covered_chunks_by_dataset(self) -> dict[str, BitMap]:
+    def covered_chunks_by_dataset(self) -> dict[str, BitMap]:
         subchunks_by_dataset = self._plan.group_by_dataset(select_subchunks(self._covered_chunks))
         return {
             name: (chunks & self._covered_chunks) | subchunks_by_dataset[name]
@@ -192,7 +204,7 @@ class View:
         """(covered events, total events) of each data set."""
         return {
             dataset: (
-                self._plan.count_events(self._covered_chunks_by_dataset[dataset]),
+                self._plan.count_events(self.covered_chunks_by_dataset[dataset]),
                 self._plan.count_events(chunks),
             )
             for dataset, chunks in self._plan.chunks_by_dataset.items()
@@ -214,4 +226,5 @@ class View:
         )
 
     def __repr__(self) -> str:
-        return f"<View {self.sequence} of {self.info.id}: {self.status}, {self.event_count}/{self.total_event_count}>"
+        status = f"{self.status} ({MIXED_CODE_NOTE})" if self.info.is_mixed else self.status
+        return f"<View {self.sequence} of {self.info.id}: {status}, {self.event_count}/{self.total_event_count}>"

@@ -64,3 +64,11 @@ def count_jets(events):
 
 def return_type_by_file(events):
     return {"x": [1] if events.seed[0] else 1}
+
+
+def fill_scaled_histogram(events):
+    return fill_histogram(events) | {"count": 2 * len(events)}
+
+
+def write_friend_of_file_1(events):
+    return fill_histogram(events) | ({"friend": write_friend(events)} if events.seed[0] == 1 else {})

@@ -104,6 +104,8 @@ class Publisher:
     async def _check_parts(self, query: StoredQuery, parts: PartsByTarget) -> None:
         if not (targets_by_name := group_targets(parts, query.user)):
             return
+        if query.state.info.is_mixed:
+            raise OutputError("derived data must come from one version of the analysis; submit a new query")
         check_trees(parts)
         self._manager.tick()  # The query may end before the next periodic one.
         if (count := len(targets_by_name)) > MAX_DATASETS_PER_QUERY:

@@ -36,7 +36,10 @@ class StorageUsage(NamedTuple):
 
 
 class QueryDefinition(Struct, frozen=True):
-    """Written once, at submission. `profile` is the numeric profile that every saved chunk was computed with."""
+    """Written at submission, and when `resume` replaces the code.
+
+    `profile` is the numeric profile that every saved chunk was computed with.
+    """
 
     format_version: int
     datasets: list[DatasetInfo]
@@ -44,6 +47,7 @@ class QueryDefinition(Struct, frozen=True):
     code: Code
     blobs_by_digest: dict[str, str]
     profile: dict[str, str]
+    selected_chunks: BitMap | None = None  # Of a `Repetition`.
     reuse_key: bytes = b""  # From `compute_reuse_key`. Empty if the result must not be reused.
 
 

@@ -16,6 +16,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.admission import MIN_RESULT_BYTES, QueryAdmission
+from livehist.master.queries.code_versions import adopt_code
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.status import can_change
@@ -110,15 +111,20 @@ class QueryRunner:
         elif query.status is Status.QUEUED:
             self.admission.enqueue_query(query)
 
-    async def resume_query(self, query: StoredQuery, commit: Commit) -> None:
+    async def resume_query(self, query: StoredQuery, commit: Commit, code_source: StoredQuery | None = None) -> None:
         async with query.lock:
+            records = code_source and adopt_code(query, code_source)
             if query.status is Status.CANCELLED:
                 raise InvalidRequestError(f"query {query.id} was cancelled, so it cannot be resumed; submit it again")
             if can_change(query.status, Status.QUEUED):
                 check_profile(self._profile, query.definition.profile, f"query {query.id}")
                 if violation := self._table.find_quota_violation(query.user):
                     raise InvalidRequestError(violation)
-                await query.commit_status(Status.QUEUED, commit=commit)
+                if records:
+                    await query.commit_new_code(*records, commit)
+                    self._table.set_definition(query, records[0])
+                else:
+                    await query.commit_status(Status.QUEUED, commit=commit)
                 query.diagnostics.failures_by_cause.clear()
                 self.admission.enqueue_query(query)
 
@@ -221,7 +227,7 @@ class QueryRunner:
             definition.metadata_by_dataset,
             tag=self._term_log.create_job_tag(),
         )
-        job = ClusterJob(spec, state.coverage, query.usage, state.info.name)
+        job = ClusterJob(spec, state.coverage, query.usage, state.info.name, definition.selected_chunks)
         job.saved_at, query.job_times = saved_at, job.times
         committer = self.committers[query.id] = Committer(
             query, job, self._machine, self._commit_queue, self._publisher, self._tasks, self._table.check_disk_share

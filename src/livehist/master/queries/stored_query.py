@@ -43,7 +43,7 @@ from livehist.model.timeline import MAX_TIMELINE_EVENTS
 from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
-from livehist.storage.metadata.fenced import FencedStore
+from livehist.storage.metadata.fenced import Entries, FencedStore
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import get_time
 
@@ -238,6 +238,15 @@ class StoredQuery:
             missing_chunks_by_reason=missing or {},
         )
         await self._commit_state(state, self.total, commit, status=status, error=error)
+
+    async def commit_new_code(self, definition: QueryDefinition, state: QueryState, commit: Commit) -> None:
+        """Queue the query with `state`, and store `definition` in the same transaction. The caller then applies it."""
+
+        async def commit_both(writes: Entries, response: Message | None = None) -> None:
+            await commit({**writes, DEFINITION_PREFIX + self.id: encode(definition)}, response)
+
+        state = replace(state, missing_chunks_by_reason={})
+        await self._commit_state(state, self.total, commit_both, status=Status.QUEUED, error=None)
 
     async def commit_progress(self) -> None:
         """Publish a view with the same coverage, and the current usage and timeline."""

@@ -22,6 +22,7 @@ from livehist.catalog.names import ADMIN_USER
 from livehist.errors import AuthenticationError, DiskFullError, InvalidRequestError, NotFoundError, UnavailableError
 from livehist.master.derived.inputs import InputResolver
 from livehist.master.queries.archive import QueryArchive
+from livehist.master.queries.code_versions import check_repetition
 from livehist.master.queries.plans import PlanCache
 from livehist.master.queries.records import (
     ARCHIVE_PREFIX,
@@ -228,7 +229,18 @@ class QueryTable:
         for digest, artifact in artifacts.items():
             if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
                 raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
-        async with self.inputs.open_inputs(request, artifacts, user) as datasets:
+        inputs: contextlib.AbstractAsyncContextManager[list[DatasetInfo]]
+        if request.repetition is None:
+            inputs = self.inputs.open_inputs(request, artifacts, user)
+        else:
+            repeated = await self.get_query(request.repetition.query_id, user, is_change=True)
+            check_repetition(request, user, repeated, await self.load_plan(repeated.plan_key))
+            inputs = contextlib.nullcontext(repeated.definition.datasets)
+            if not request.requirements:
+                request = replace(
+                    request, code=replace(request.code, requirements=repeated.definition.code.requirements)
+                )
+        async with inputs as datasets:
             query = await self._build_query(request, datasets, user)
             self._check_limits(query.id, user)
             self.check_disk_share(user, sum(map(len, artifacts.values())))
@@ -337,6 +349,13 @@ class QueryTable:
                 yield queries
                 queries, byte_count = [], 0
 
+    def set_definition(self, query: StoredQuery, definition: QueryDefinition) -> None:
+        """Give `query` a `definition` with further artifacts, which has been committed."""
+        self._queries_by_user[query.user].remove_query(query)
+        query.definition = definition
+        vars(query).pop("blob_byte_count", None)
+        self._add_query(query)
+
     def _remove_query(self, query: StoredQuery) -> None:
         del self.queries[query.id]
         self._queries_by_user[query.user].remove_query(query)
@@ -370,8 +389,11 @@ class QueryTable:
         plan = await self.load_plan(PlanKey.from_query(datasets, request.options))
         metadata = {item.name: item.metadata | request.metadata_by_dataset[item.name] for item in datasets}
         datasets = [replace(item, metadata={}) for item in datasets]
+        selected = request.repetition.chunks if request.repetition else None
         key = compute_reuse_key(user, request.code_key, request.code, request.options, request.profile)
-        definition = QueryDefinition(RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile, key)
+        definition = QueryDefinition(
+            RECORD_FORMAT_VERSION, datasets, metadata, request.code, {}, request.profile, selected, key
+        )
         if (byte_count := len(encode(definition))) > MAX_DEFINITION_BYTES:
             raise InvalidRequestError(
                 f"the query's {len(datasets)} data sets take {byte_count:,} bytes with their metadata; "

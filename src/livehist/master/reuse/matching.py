@@ -11,7 +11,7 @@ from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.files import FileRecord
-from livehist.model.subchunks import PLAN_INDEX_MASK
+from livehist.model.subchunks import PLAN_INDEX_MASK, to_array
 from livehist.outputs.nodes.ranks import RankMap
 
 MAX_MATCHED_CHUNK_COUNT = 500_000  # Each takes 10 microseconds of the leader. Equal plans need no matching.
@@ -23,7 +23,7 @@ _get_file_fields = attrgetter(*(name for name in FileRecord.__struct_fields__ if
 
 
 class ChunkMap(NamedTuple):
-    """The chunk with `old_indexes[i]`, which ascend, has `new_indexes[i]` in the new plan."""
+    """The chunk with `old_indexes[i]`, which ascend, has `new_indexes[i]` in the new plan. Its subchunks follow it."""
 
     old_indexes: NDArray[np.int64]
     new_indexes: NDArray[np.int64]
@@ -31,18 +31,13 @@ class ChunkMap(NamedTuple):
     has_equal_moments: bool
 
     def map_indexes(self, chunks: BitMap) -> list[int]:
-        indexes = np.asarray(chunks.to_array(), np.int64)
+        indexes = to_array(chunks).astype(np.int64)
         positions = self.old_indexes.searchsorted(indexes & PLAN_INDEX_MASK)
         return list((indexes & ~PLAN_INDEX_MASK | self.new_indexes[positions]).tolist())
 
 
 class ChunkMismatchError(Exception):
     """The message says why the chunks cannot be reused."""
-
-
-def select_dataset(plan: ChunkPlan, chunks: BitMap, dataset: str) -> BitMap:
-    indexes = np.asarray(chunks.to_array())
-    return BitMap(indexes[np.isin(indexes & PLAN_INDEX_MASK, plan.chunks_by_dataset[dataset].to_array())].tolist())
 
 
 def _identify_file(file: FileRecord) -> Hashable:
@@ -70,7 +65,7 @@ class ChunkMatcher:
         if max(len(chunks), len(self._plan.all_chunks)) > MAX_MATCHED_CHUNK_COUNT:
             raise ChunkMismatchError(f"a changed query may have only {MAX_MATCHED_CHUNK_COUNT:,} chunks")
         rows, has_equal_moments = [], True
-        for old in old_plan.build_chunks(BitMap((np.asarray(chunks.to_array()) & PLAN_INDEX_MASK).tolist())):
+        for old in old_plan.build_chunks(BitMap((to_array(chunks) & PLAN_INDEX_MASK).tolist())):
             if (new := self._chunks_by_identity.get(_identify_chunk(old))) is None:
                 raise ChunkMismatchError(
                     f"its total includes entries [{old.start}, {old.stop}) of {old.file.name:.200}, "

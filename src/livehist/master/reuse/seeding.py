@@ -11,7 +11,7 @@ from livehist.master.queries.records import QueryState
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.master.queries.total import Total
-from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError, select_dataset
+from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
 from livehist.master.reuse.translation import Extract, translate_totals
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import count_bytes, encode
@@ -39,9 +39,8 @@ class _Selection:
         self._best: dict[str | None, _Candidate] = {}
 
     def add_source(self, source: StoredQuery, state: QueryState, old_plan: ChunkPlan) -> None:
-        coverage, names = state.coverage, list(source.definition.metadata_by_dataset)
-        is_keyed = state.info.options.has_dataset_totals
-        chunks_by_dataset = {name: chunks for name in names if (chunks := select_dataset(old_plan, coverage, name))}
+        coverage, is_keyed = state.coverage, state.info.options.has_dataset_totals
+        chunks_by_dataset = {name: chunks for name, chunks in old_plan.group_by_dataset(coverage).items() if chunks}
         is_separable = is_keyed or len(chunks_by_dataset) == 1
         for dataset, chunks in chunks_by_dataset.items() if is_separable else [(None, coverage)]:
             event_count = old_plan.count_events(chunks)

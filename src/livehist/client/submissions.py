@@ -1,0 +1,58 @@
+"""Packs an analysis as a `Submit` request, and sends it with the artifacts that the leader lacks."""
+
+import os
+import secrets
+from collections.abc import Iterable, Mapping
+from types import ModuleType
+from typing import Any
+
+from livehist.client.connection import LeaderConnection
+from livehist.client.sources import describe_source, identify_submitter
+from livehist.environment.requirements import RequirementsArgument, load_requirements
+from livehist.model.client_messages import MissingArtifacts, Queries, Submit
+from livehist.model.codec import encode
+from livehist.model.queries import QueryInfo, QueryOptions
+
+# Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
+INLINE_ARTIFACT_BYTES = 256 << 10
+
+
+def build_submission(
+    analysis: Any,
+    files: Iterable[str | os.PathLike[str]] = (),
+    modules: Iterable[str | ModuleType] = (),
+    environment: Mapping[str, str | None] | None = None,
+    requirements: RequirementsArgument = None,
+) -> tuple[Submit, dict[str, bytes]]:
+    """Return a request without data sets and options, and its artifacts by digest."""
+    # Imported here because clients that only inspect the cluster should start quickly.
+    from livehist.environment.profile import get_profile
+    from livehist.shipping.bundle import build_bundle
+    from livehist.shipping.code_key import compute_code_key
+
+    code, artifacts = build_bundle(analysis, files, modules, environment)
+    name = str(getattr(analysis, "__name__", type(analysis).__name__))
+    request = Submit(secrets.token_hex(8), name, code, {}, QueryOptions(), get_profile())
+    request.source, request.submitter = describe_source(analysis, code), identify_submitter()
+    request.code_key, request.requirements = compute_code_key(code, artifacts), load_requirements(requirements)
+    return request, artifacts
+
+
+def select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:
+    selected, byte_count = {}, 0
+    for digest, content in sorted(artifacts.items(), key=lambda item: len(item[1])):
+        if (byte_count := byte_count + len(content)) <= INLINE_ARTIFACT_BYTES:
+            selected[digest] = content
+    return selected
+
+
+def send_submission(
+    connection: LeaderConnection, request: Submit, attached: dict[str, bytes], artifacts: Mapping[str, bytes]
+) -> QueryInfo:
+    """`attached` is sent at once, and receives those of `artifacts` that the leader asks for."""
+    while True:
+        response = connection.call(request, [encode(attached)])
+        missing = response.message.digests if isinstance(response.message, MissingArtifacts) else []
+        if attached.keys() >= set(missing):
+            return response.get_message(Queries).queries[0]
+        attached |= {digest: artifacts[digest] for digest in missing}

@@ -1,0 +1,72 @@
+"""`Query.resume(analysis=...)`."""
+
+import json
+
+import pytest
+import uproot
+
+import livehist
+from livehist.cli.main import main
+from tests.cluster.iteration import analyses
+
+
+@pytest.fixture
+def query(client):
+    query = client.submit(analyses.raise_in_two_files, "dy", on_error="skip", chunk_size=250)
+    with pytest.raises(livehist.IncompleteResultError):
+        query.result()
+    return query
+
+
+def test_fixed_analysis_processes_the_rest_and_the_result_is_marked(cluster, client, query, tmp_path):
+    query_count = len(client.list_queries())
+    query.resume(analysis=analyses.fill_histogram)
+    cluster.restart_node(next(node.name for node in cluster.nodes if node.role == "master"))
+    view = query.result()
+    assert (len(client.list_queries()), query.list_failures()) == (query_count, [])
+    for analysis in (analyses.raise_in_two_files, analyses.fill_histogram):
+        rerun = client.submit(analysis, "dy", chunk_size=250, reuse=True, on_error="skip")
+        assert query.id not in str(rerun.get_timeline())
+    assert (view.outputs, view.coverage) == (rerun.result().outputs, rerun.result().coverage)
+    (old_source, old_ranges), (new_source, new_ranges) = view.coverage_by_version
+    assert new_ranges == [("dy", "dy/1.root", 0, 1000), ("dy", "dy/2.root", 0, 250)]
+    assert (len(old_ranges), old_source != new_source) == (3, True)
+    for name in ("result.root", "result.json"):
+        livehist.export_view(view, tmp_path / name)
+    with uproot.open(tmp_path / "result.root") as file:
+        texts = [file["x"].title, repr(view), view._repr_html_(), view.info.format_status()]
+    assert all("mixed code versions" in text for text in texts)
+    assert json.loads((tmp_path / "result.json").read_text())["x"]["metadata"]["livehist_is_mixed"]
+
+
+@pytest.mark.parametrize(
+    ("analysis", "message"),
+    [(analyses.fill_scaled_histogram, r"changes output\['count'\]"), (analyses.raise_always, "no_such_branch")],
+)
+def test_analysis_that_differs_on_saved_chunks_is_refused(client, query, analysis, message):
+    info = query.get_info()
+    with pytest.raises(livehist.InvalidRequestError, match=message):
+        query.resume(analysis=analysis)
+    assert client.list_queries(1) == [info]
+
+
+def test_mixed_query_publishes_no_derived_data(client, query):
+    query.resume(analysis=analyses.write_friend_of_file_1)
+    with pytest.raises(livehist.QueryFailedError, match="one version of the analysis"):
+        query.result()
+    assert [info.name for info in client.list_datasets()] == ["dy"]
+
+
+def test_command_replaces_code_that_has_saved_nothing_without_a_mark(cluster, client, tmp_path, monkeypatch):
+    query = client.submit(analyses.raise_always, "dy")
+    with pytest.raises(livehist.QueryFailedError):
+        query.result()
+    (tmp_path / "fixed_code.py").write_text("def process(events):\n    return len(events)\n")
+    monkeypatch.setenv("LIVEHIST_URL", cluster.url)
+    monkeypatch.setenv("LIVEHIST_TOKEN", cluster.connect().create_token("alice"))
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(SystemExit, match=r"^0$"):
+        main(["query", "resume", query.id, "--analysis", str(tmp_path / "fixed_code.py")])
+    assert (query.result().outputs, query.get_info().is_mixed) == (4000, False)
+    with pytest.raises(livehist.InvalidRequestError, match="is complete"):
+        query.resume(analysis=analyses.fill_histogram)
