@@ -214,7 +214,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
         readers_by_root=list_declared_readers([] if pool_name else config.storage_roots),
         is_disk_hung=watchdog.is_hung,
         measure_cpu_slowdown=CpuSlowdown().measure_slowdown,
-        recorder=Recorder(slot_count, read_counters),
+        recorder=Recorder(slot_count, read_counters, lambda run_id: pool.get_current_chunk(run_id)),
     )
     (pool,) = pools
     resources.push_async_callback(pool.close)

@@ -1,6 +1,7 @@
 """Decides when a query with `on_error="skip"` ends early, because nearly every chunk raises."""
 
 from livehist.master.cluster_job import ClusterJob
+from livehist.model.subchunks import get_shares, select_subchunks, to_array
 
 MIN_SKIPPED_COUNT = 20
 MIN_SKIPPED_FRACTION = 0.9
@@ -15,8 +16,9 @@ def is_mostly_skipped(job: ClusterJob, busy_slot_count: int) -> bool:
     skipped, ledger = job.availability.skipped, job.ledger
     if job.spec.options.on_error != "skip" or len(skipped) < MIN_SKIPPED_COUNT:
         return False
+    skipped_count = len(skipped) - len(subchunks := select_subchunks(skipped)) + get_shares(to_array(subchunks)).sum()
     success_count = len(job.plan.all_chunks) - len(ledger.owned) + len(ledger.claimed) + len(ledger.received)
-    if len(skipped) < MIN_SKIPPED_FRACTION * (len(skipped) + success_count + busy_slot_count):
+    if skipped_count < max(MIN_SKIPPED_COUNT, MIN_SKIPPED_FRACTION * (skipped_count + success_count + busy_slot_count)):
         return False
     affected_count = sum(len(chunks) for chunks in job.plan.chunks_by_dataset.values() if chunks.intersect(skipped))
     return affected_count >= MIN_SKIPPED_FRACTION * len(job.plan.all_chunks)

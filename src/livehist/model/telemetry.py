@@ -21,7 +21,7 @@ class Telemetry(Struct, array_like=True, gc=False):
 class WorkRecord(Struct, array_like=True, gc=False):
     """What one worker has done for one job. Times are Unix times on its clock.
 
-    `running_since` is the start of its oldest unfinished run, and `running_file` that run's first file once it is slow.
+    `running_since` is the start of its oldest unfinished run, and `running_file` its current file once it is slow.
     `wasted_seconds` is the duration of the runs that gave no outputs, and `last_chunk_index` is in the last other one.
     """
 

@@ -27,15 +27,22 @@ logger = logging.getLogger(__name__)
 
 
 class _Run(NamedTuple):
+    id: int
     job_id: str
     chunks: Sequence[Chunk]
     started_at: float
 
 
 class Recorder:
-    """Without `read_counters`, samples have only the time and the events."""
+    """Without `read_counters`, samples have only the time and the events. `get_current_chunk` takes a run's ID."""
 
-    def __init__(self, slot_count: int, read_counters: Callable[[], Counters] | None = None) -> None:
+    def __init__(
+        self,
+        slot_count: int,
+        read_counters: Callable[[], Counters] | None = None,
+        get_current_chunk: Callable[[int], Chunk | None] = lambda _: None,
+    ) -> None:
+        self._get_current_chunk = get_current_chunk
         self._slot_count = slot_count
         self._read_counters = read_counters
         self._runs: dict[int, _Run] = {}  # By ID, the oldest first.
@@ -53,7 +60,7 @@ class Recorder:
         self._count_busy_time(now)
         if not self._runs:
             self._take_sample(now, MIN_SAMPLE_INTERVAL_SECONDS)
-        self._runs[run_id] = _Run(job_id, chunks, now)
+        self._runs[run_id] = _Run(run_id, job_id, chunks, now)
         if job_id not in self._records:
             self._records[job_id] = WorkRecord(self._slot_count, now)
         self._changed_job_ids[job_id] = None
@@ -62,7 +69,7 @@ class Recorder:
         """`coverage` has the chunks that gave outputs."""
         now = time.time()
         self._count_busy_time(now)
-        job_id, chunks, started_at = self._runs.pop(run_id)
+        _, job_id, chunks, started_at = self._runs.pop(run_id)
         event_count = sum(chunk.stop - chunk.start for chunk in chunks if coverage and chunk.index in coverage)
         self._event_count += event_count
         if record := self._records.get(job_id):
@@ -97,7 +104,8 @@ class Recorder:
             record, run = self._records[job_id], oldest_runs.get(job_id)
             record.running_since, record.running_file = run.started_at if run else None, ""
             if run and now - run.started_at >= SLOW_RUN_SECONDS:
-                record.running_file = strip_credentials(run.chunks[0].file.name)[:MAX_FILE_NAME_LENGTH]
+                chunk = self._get_current_chunk(run.id) or run.chunks[0]
+                record.running_file = strip_credentials(chunk.file.name)[:MAX_FILE_NAME_LENGTH]
             contents[job_id] = encode(record)
         self._changed_job_ids.clear()
         return contents

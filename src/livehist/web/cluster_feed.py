@@ -1,16 +1,21 @@
 """The back end of the cluster page."""
 
-from cachetools import TTLCache
+from collections import Counter
+from typing import Any
+
+from cachetools import TTLCache, cached
 
 from livehist.client.client import Client
-from livehist.model.client_messages import Queries
+from livehist.model.client_messages import ClusterStatus, Queries
 from livehist.model.queries import QueryInfo
+from livehist.model.time_breakdown import MachineUsage
 from livehist.web.feed import POLL_INTERVAL_SECONDS, Feed
 from livehist.web.protocol import Command, ListMore, Publish, Search
 from livehist.web.summaries import compute_queue_positions, summarize_query
 
 SEARCH_INTERVAL_SECONDS = 10.0  # A search or a long listing can read the whole archive.
 INITIAL_QUERY_COUNT = 100
+USAGE_INTERVAL_SECONDS = 3.0
 
 
 class ClusterFeed(Feed):
@@ -19,6 +24,9 @@ class ClusterFeed(Feed):
         self._client = client
         self._search = ""
         self._limit = INITIAL_QUERY_COUNT
+        self._get_usage = cached(TTLCache(1, USAGE_INTERVAL_SECONDS))(lambda: client.get_worker_usage())
+        self._attached_workers: set[str] = set()
+        self._loss_counts = Counter[str]()  # By worker, since the page was opened.
         self._listing_cache: TTLCache[object, Queries] = TTLCache(1, SEARCH_INTERVAL_SECONDS)
 
     def _dispatch_command(self, command: Command) -> None:
@@ -41,6 +49,25 @@ class ClusterFeed(Feed):
             listing = self._listing_cache[key] = self._client.fetch_query_listing(limit + 1, search)
         return listing
 
+    def _describe_workers(self, status: ClusterStatus) -> list[dict[str, Any]]:
+        self._loss_counts.update(
+            name for site in status.sites for name in site.lost_workers if name in self._attached_workers
+        )
+        self._attached_workers = {name for site in status.sites for name in site.slots_by_worker}
+        usage_by_worker = self._get_usage()
+        return [
+            {
+                "name": name,
+                "site": site.name,
+                "slot_count": site.slots_by_worker.get(name, 0),
+                "is_reachable": name in site.slots_by_worker,
+                "loss_count": self._loss_counts[name],
+                "usage": usage_by_worker.get(name, MachineUsage()),
+            }
+            for site in status.sites
+            for name in (*site.slots_by_worker, *site.lost_workers)
+        ]
+
     def _poll_cluster(self) -> None:
         status, search, limit = self._client.get_cluster_status(), self._search, self._limit
         listing = self._client.fetch_query_listing(INITIAL_QUERY_COUNT + 1)
@@ -48,21 +75,11 @@ class ClusterFeed(Feed):
             listing = self._search_queries(search, limit, status.queries, listing.queries)
         active_ids = {info.id for info in status.queries}
         positions = compute_queue_positions(status)
-        workers = [
-            {
-                "name": name,
-                "site": site.name,
-                "slot_count": site.slots_by_worker.get(name, 0),
-                "is_reachable": name in site.slots_by_worker,
-            }
-            for site in status.sites
-            for name in (*site.slots_by_worker, *site.lost_workers)
-        ]
         message = {
             "leader": status.leader,
             "term": status.term,
             "sites": status.sites,
-            "workers": workers,
+            "workers": self._describe_workers(status),
             "active_queries": [
                 summarize_query(info, positions.get(info.id)) for info in status.queries if info.matches_search(search)
             ],

@@ -16,7 +16,17 @@ from livehist.web.pdf_file import Scene
 MAX_PLOT_COUNT = 2000
 
 Topic = Literal[
-    "catalog", "view", "overlay", "queries", "diagnostics", "ranges", "download", "cluster", "error", "heartbeat"
+    "catalog",
+    "view",
+    "overlay",
+    "queries",
+    "diagnostics",
+    "insights",
+    "ranges",
+    "download",
+    "cluster",
+    "error",
+    "heartbeat",
 ]
 Publish = Callable[[Topic, str], None]
 

@@ -9,6 +9,7 @@ from livehist.client.client import Client
 from livehist.model.queries import Status
 from livehist.model.view import View
 from livehist.web.feed import POLL_INTERVAL_SECONDS
+from livehist.web.insights import fetch_insights
 from livehist.web.pdf_file import encode_pdf
 from livehist.web.plots import Plot
 from livehist.web.protocol import (
@@ -32,6 +33,7 @@ from livehist.web.summaries import (
 from livehist.web.view_feed import ViewFeed
 
 INITIAL_COMPARABLE_QUERY_COUNT = 30
+INSIGHTS_INTERVAL_SECONDS = 2.0
 
 
 class QueryFeed(ViewFeed):
@@ -50,7 +52,8 @@ class QueryFeed(ViewFeed):
         self._overlay_feed: ViewFeed | None = None
         self._superseded_ids: list[str] | None = None
         self._may_control = False
-        self._diagnosed_at = 0.0
+        self._diagnosed_at = self._insights_due_at = 0.0
+        self._inspected_sequence = -1  # Of the view when the insights were last requested.
         self._comparable_count = INITIAL_COMPARABLE_QUERY_COUNT
 
     def start(self) -> None:
@@ -74,6 +77,20 @@ class QueryFeed(ViewFeed):
         if view and not view.status.is_final and time.monotonic() > self._diagnosed_at + POLL_INTERVAL_SECONDS:
             self._diagnosed_at = time.monotonic()
             self._run_in_background("status request", lambda: self._publish_diagnostics(view), retry=True)
+        if view:
+            self._request_insights(view)
+
+    def _request_insights(self, view: View) -> None:
+        is_unchanged = view.sequence == self._inspected_sequence
+        if not is_unchanged if view.status.is_final else time.monotonic() >= self._insights_due_at:
+            self._inspected_sequence, self._insights_due_at = (
+                view.sequence,
+                time.monotonic() + INSIGHTS_INTERVAL_SECONDS,
+            )
+            self._run_in_background("profile request", lambda: self._publish_insights(is_unchanged), retry=True)
+
+    def _publish_insights(self, is_delayed: bool = False) -> None:
+        self._publish_message("insights", fetch_insights(self._get_query(), is_delayed))
 
     def _dispatch_command(self, command: Command) -> None:
         match command:

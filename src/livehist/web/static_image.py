@@ -8,6 +8,7 @@ import numpy as np
 from matplotlib.figure import Figure
 
 from livehist.export.png_file import escape_text, format_axis
+from livehist.model.queries import MIXED_CODE_NOTE
 
 MAX_PANEL_COUNT = 24
 COLUMN_COUNT = 2
@@ -122,7 +123,8 @@ def _index_slices(view: Message) -> dict[str, Message]:
 
 
 def describe_view(view: Message) -> str:
-    return "{name} ({id}), {status}: {event_count:,} of {total_event_count:,} events".format(**view["summary"])
+    text = "{name} ({id}), {status}: {event_count:,} of {total_event_count:,} events".format(**view["summary"])
+    return f"{text} ({MIXED_CODE_NOTE})" if view["summary"]["is_mixed"] else text
 
 
 def encode_image(catalog: Message, view: Message, overlay: Message | None, settings: Message) -> bytes:

@@ -73,6 +73,8 @@ def summarize_view(view: View, events_per_second: float | None) -> dict[str, Any
         "unavailable_timeout": info.options.unavailable_timeout,
         "is_final": info.status.is_final,
         "error": info.error,
+        "is_mixed": info.is_mixed,
+        "reused_event_count": info.reused_event_count,
         "events_per_second": events_per_second,
         "elapsed_seconds": max(0.0, info.committed_at - info.submitted_at),
         "age_seconds": max(0.0, time.time() - info.committed_at),

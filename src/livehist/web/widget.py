@@ -58,6 +58,7 @@ class QueryWidget(anywidget.AnyWidget):
     overlay = traitlets.Unicode().tag(sync=True)
     queries = traitlets.Unicode().tag(sync=True)
     diagnostics = traitlets.Unicode().tag(sync=True)
+    insights = traitlets.Unicode().tag(sync=True)
     image = traitlets.Dict().tag(sync=True)
     error = traitlets.Unicode().tag(sync=True)
 

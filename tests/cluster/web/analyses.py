@@ -143,3 +143,12 @@ def fail_until_file_exists(events):
     if not Path(events.metadata["path"]).exists():
         raise ValueError("the file does not exist yet")
     return {"met": hist.Hist.new.Reg(1, 0, 1).Double().fill(np.zeros(len(events)))}
+
+
+def raise_then_pause(events):
+    if events.metadata["filename"] == "dy/0.root":
+        time.sleep(0.3)
+        raise ValueError(MARKUP)
+    if events.metadata["filename"] == "dy/1.root":
+        time.sleep(600)
+    return len(events)

@@ -1,6 +1,7 @@
 """The pages follow resumed queries and recover from errors, in Chromium."""
 
 import json
+import re
 import threading
 
 from playwright.sync_api import expect
@@ -8,7 +9,7 @@ from playwright.sync_api import expect
 from livehist.client.query import Query
 from livehist.errors import LivehistError
 from livehist.web import cluster_feed
-from tests.cluster.web.analyses import MARKUP, fail_until_file_exists, fill_histograms
+from tests.cluster.web.analyses import MARKUP, fail_until_file_exists, fill_histograms, raise_then_pause
 from tests.cluster.web.pages import EVENT_COUNT, check_central_bin, get_card, show_card
 
 
@@ -69,3 +70,27 @@ def test_slice_that_was_selected_during_an_outage_arrives_after_it(client, serve
     is_down.clear()
     check_central_bin(card, f"[1, 2): {histogram[sum, 2, 1]:g}")
     expect(page.get_by_text("no master answers")).to_be_hidden()
+
+
+def test_page_names_exceptions_slow_lines_and_the_awaited_file(client, server, page):
+    query = client.submit(raise_then_pause, ["data", "dy"], on_error="skip", chunk_size=EVENT_COUNT, speculation=False)
+    page.goto(server.get_url(query.id))
+    expect(page.get_by_text(f"4,000 events raised ValueError: {MARKUP}")).to_be_visible()
+    expect(get_card(page, "Profile by line")).to_contain_text("time.sleep(0.3)")
+    expect(page.get_by_text("The query waits for")).to_contain_text("is processing dy/1.root")
+    expect(page.locator(".lh-statistics")).to_contain_text("Time left\N{EN DASH}")
+    expect(page.get_by_text("cannot be read")).to_be_hidden()
+    query.cancel()
+
+
+def test_cluster_page_has_the_rate_and_the_losses_of_each_worker(cluster, server, page, slow_query):
+    page.goto(server.get_url())
+    name = next(node.name for node in cluster.nodes if node.role == "worker")
+    cells = get_card(page, "Workers").get_by_role("row").filter(has_text=name).get_by_role("cell")
+    expect(cells.nth(4)).to_have_text(re.compile("[1-9]"))
+    expect(cells.last).to_have_text("0")
+    cluster.kill_node(name)
+    expect(cells.last).to_have_text("1")
+    cluster.restart_node(name)
+    expect(cells.nth(2)).to_have_text("reachable")
+    expect(cells.last).to_have_text("1")

@@ -125,6 +125,7 @@ def test_filtered_cluster_page_lists_a_query_that_no_poll_saw_running():
     infos, messages = [], []
     client = SimpleNamespace(
         get_cluster_status=lambda: ClusterStatus("master", 1, [], []),
+        get_worker_usage=dict,
         fetch_query_listing=lambda limit, search="": Queries(infos.copy()),
     )
     feed = ClusterFeed(client, lambda topic, text: messages.append((topic, json.loads(text))))

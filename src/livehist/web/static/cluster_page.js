@@ -9,7 +9,7 @@ import {
   createTable,
   patchChildren,
 } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCompact, formatCount, formatTime } from "./format.js";
 import { createFraction } from "./query_summary.js";
 
 function createReachabilityBadge(isReachable, isKnown) {
@@ -32,6 +32,10 @@ function buildSiteStatusTable(sites, isKnown) {
   return createTable(["Site", "Status", "Workers", "Storage roots", "Busy slots", "Utilization"], rows);
 }
 
+function formatRate(count, seconds) {
+  return seconds ? formatCompact(count / seconds) : "–";
+}
+
 function buildWorkerTable(workers, isKnown) {
   const rows = workers
     .toSorted(
@@ -43,9 +47,13 @@ function buildWorkerTable(workers, isKnown) {
       item.site,
       createReachabilityBadge(item.is_reachable, isKnown),
       formatCount(item.slot_count),
+      formatRate(item.usage.event_count, item.usage.seconds),
+      formatRate(item.usage.disk_read_bytes / 1e6, item.usage.seconds),
+      formatCount(item.loss_count),
     ]);
   const keys = rows.map(([name]) => name);
-  return createTable(["Worker", "Site", "Status", "Slots"], rows, keys);
+  const headings = ["Worker", "Site", "Status", "Slots", "Events/s", "Disk MB/s", "Losses seen by this page"];
+  return createTable(headings, rows, keys);
 }
 
 function buildQueryTable(queries) {

@@ -14,6 +14,7 @@ import {
   patchChildren,
 } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
+import { buildAwaitedNotice, buildFailureNotices, buildProfileCards } from "./insights.js";
 import { PlotGrid } from "./plot_grid.js";
 import { buildDatasetTable, buildSiteTable, buildStatistics, buildStatusNotices } from "./query_summary.js";
 
@@ -38,6 +39,8 @@ export class QueryPage {
   #unplottedNote = createElement("p.lh-note");
   #datasetTable = createElement("div.lh-scroll");
   #siteTable = createElement("div.lh-scroll");
+  #profile = createElement("div.lh-grid");
+  #insights = { failures: [], awaited_workers: [], profile_tables: [] };
   #send;
   #settings;
   #grid;
@@ -74,6 +77,7 @@ export class QueryPage {
       this.#grid.element,
       this.#unplottedNote,
       createElement("div.lh-grid", {}, coverage),
+      this.#profile,
     );
   }
 
@@ -81,6 +85,7 @@ export class QueryPage {
     if (topic === "error") this.#errorNotice.textContent = message;
     if (topic === "heartbeat") this.#outage = message;
     if (topic === "diagnostics") this.#diagnostics = message;
+    if (topic === "insights") this.#insights = message;
     if (topic === "ranges") this.#ranges = message;
     if (topic === "queries") this.#renderComparison(message);
     if (topic === "overlay") this.#grid.setEarlierView(message);
@@ -150,7 +155,7 @@ export class QueryPage {
     const isLive = !summary.is_final && !this.#outage;
     const diagnostics = isLive ? this.#diagnostics : null;
     const ageSeconds = (performance.now() - this.#committedAt) / 1000;
-    const isBlocked = diagnostics?.unreadable.range_count > 0;
+    const isBlocked = diagnostics?.unreadable.range_count > 0 || this.#insights.awaited_workers.length > 0;
     const isStalled = summary.status === "running" && (!isLive || ageSeconds > summary.stall_timeout);
     const stallText = `Updates have stalled: no new view for ${formatDuration(ageSeconds)}.`;
     patchChildren(this.#title, [
@@ -161,8 +166,11 @@ export class QueryPage {
     patchChildren(this.#notices, [
       createNotice(summary.is_final ? "info" : "error", this.#outage),
       createNotice("warning", isLive && isStalled ? stallText : ""),
+      buildAwaitedNotice(isLive ? this.#insights : { awaited_workers: [] }),
       ...buildStatusNotices(summary, diagnostics),
+      ...buildFailureNotices(this.#insights, summary),
     ]);
+    patchChildren(this.#profile, buildProfileCards(this.#insights));
     patchChildren(this.#statistics, buildStatistics(summary, isStalled, isBlocked));
     patchChildren(this.#datasetTable, [buildDatasetTable(summary.datasets)]);
     patchChildren(this.#siteTable, [buildSiteTable(summary.sites)]);

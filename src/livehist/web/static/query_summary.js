@@ -26,7 +26,7 @@ export function hasUniformCoverage(views, isExact) {
   return Math.max(...fractions) <= (1 + COVERAGE_TOLERANCE) * Math.min(...fractions);
 }
 
-/** The time left is unknown while the query is stalled, or `isBlocked` by unreadable events. */
+/** The time left is unknown while the query is stalled, or `isBlocked` by unreadable events or a slow chunk. */
 export function buildStatistics(summary, isStalled, isBlocked) {
   const { event_count: eventCount, total_event_count: totalCount } = summary;
   const rate = isStalled ? null : summary.events_per_second;
@@ -36,6 +36,7 @@ export function buildStatistics(summary, isStalled, isBlocked) {
     ["Rate", rate ? `${formatCompact(rate)} events/s` : "–"],
     ["Elapsed", formatDuration(summary.elapsed_seconds)],
   ];
+  if (summary.reused_event_count) statistics.push(["Reused", formatPercent(summary.reused_event_count, totalCount)]);
   const timeLeft = rate && !isBlocked ? formatDuration((totalCount - eventCount) / rate) : "–";
   if (!summary.is_final) statistics.push(["Time left", timeLeft]);
   return statistics.map(([name, text]) =>
@@ -44,8 +45,10 @@ export function buildStatistics(summary, isStalled, isBlocked) {
 }
 
 /** `diagnostics` describes a query that has not ended. */
-export function buildStatusNotices({ status, error, missing, unavailable_timeout: timeout }, diagnostics) {
-  const notices = [];
+export function buildStatusNotices(summary, diagnostics) {
+  const { status, error, missing, unavailable_timeout: timeout } = summary;
+  const mixedText = "This result has mixed code versions, which were compared on only a sample of the events.";
+  const notices = summary.is_mixed ? [createNotice("warning", mixedText)] : [];
   if (status === "queued") {
     const position = diagnostics?.queue_position;
     notices.push(createNotice("info", position ? `Queued at position ${position}.` : "Queued."));

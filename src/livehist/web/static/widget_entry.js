@@ -52,7 +52,7 @@ function render({ model, el: root }) {
     model.save_changes();
   });
   const page = new QueryPage(root, (command) => sendCommand(model, JSON.stringify(command)), settings);
-  for (const topic of ["error", "catalog", "view", "overlay", "queries", "diagnostics"]) {
+  for (const topic of ["error", "catalog", "view", "overlay", "queries", "diagnostics", "insights"]) {
     const deliverMessage = () => model.get(topic) && page.receive(topic, JSON.parse(model.get(topic)));
     model.on(`change:${topic}`, deliverMessage);
     deliverMessage();

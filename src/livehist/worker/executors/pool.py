@@ -218,6 +218,11 @@ class ExecutorPool:
     def measure_cpu_seconds(self, run_id: int) -> float:
         return run.measure_cpu_seconds() if (run := self._find_run(run_id)) else 0.0
 
+    def get_current_chunk(self, run_id: int) -> Chunk | None:
+        run = self._find_run(run_id)
+        position = run.executor.status.chunk_position if run and run.executor else -1
+        return run.ranges[position] if run and 0 <= position < len(run.ranges) else None
+
     def measure_read_wait(self, run_id: int) -> float:
         executor = run.executor if (run := self._find_run(run_id)) else None
         return max(0.0, time.monotonic() - executor.requests.read_requested_at) if executor else 0.0
