@@ -87,7 +87,7 @@ def _hash_name(name):
     return hashlib.blake2s(name.encode()).digest()
 
 
-def _compute_checksum(name):
+def compute_checksum(name):
     return int.from_bytes(_hash_name(name)[:5])
 
 
@@ -136,7 +136,7 @@ class SleepingExecutors(TimedExecutors):
             await run.spend_seconds(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255), cpu_fraction=1.0)
         if not (chunks := run.chunks[: run.started_count]):
             return RunResult()
-        checksum = sum(_compute_checksum(chunk.file.name) for chunk in chunks)
+        checksum = sum(compute_checksum(chunk.file.name) for chunk in chunks)
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
         if chunks[0].dataset in self._large_result_datasets:
             await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
@@ -216,7 +216,7 @@ def _run_workers(*arguments):
 
 def check_view(view, file_names):
     check_outputs(view.event_count, len(file_names) * EVENTS_PER_FILE)
-    check_outputs(view.outputs["checksum"], sum(map(_compute_checksum, file_names)))
+    check_outputs(view.outputs["checksum"], sum(map(compute_checksum, file_names)))
 
 
 class Fleet:

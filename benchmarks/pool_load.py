@@ -1,0 +1,186 @@
+"""Pools under load: python -m benchmarks.pool_load {joins,churn} DIRECTORY
+
+A real master and sub-master serve workers that join over TLS, run the production server, and share one process.
+Their executors sleep instead of computing. `joins` starts and stops workers in waves. `churn` runs one query while a
+tenth of the workers are replaced every 10 s.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import gc
+import itertools
+import os
+import sqlite3
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+import psutil
+import uvloop
+
+import livehist
+from benchmarks.process_usage import measure_usage
+from benchmarks.reference import check_outputs
+from benchmarks.simulated_workers import FleetSettings, Samples, SleepingExecutors, compute_checksum
+from livehist.deploy.allocator import configure_allocator
+from livehist.deploy.files import raise_file_limit
+from livehist.environment.profile import get_profile
+from livehist.membership.join import PoolWorker
+from livehist.membership.token_file import read_token_file
+from livehist.membership.trust import PoolGate
+from livehist.tasks import cancel_tasks, run_with_background
+from livehist.testing.generator import write_file
+from livehist.transport.tcp import TcpNetwork
+from livehist.worker.departure import leave_cluster
+from livehist.worker.server import WorkerServer
+
+REPLACEMENT_INTERVAL_SECONDS = 10.0
+START_SECONDS = 3.0  # Of a real worker, from the start of its job.
+CHUNK_SECONDS = 1.0
+
+
+class SimulatedPool:
+    def __init__(self, cluster, arguments):
+        self.client = cluster.connect()
+        self.stop_events, self.tasks = [], []  # The oldest first.
+        self._token = read_token_file(arguments.directory / "token")
+        self._ports = None if arguments.outbound_only else range(1)
+        large_datasets = ("main",) if arguments.large_results else ()
+        self._settings = FleetSettings(0, 1, 1, 0, CHUNK_SECONDS, large_result_datasets=large_datasets)
+
+    def start_workers(self, count, delay=0.0):
+        for _ in range(count):
+            self.stop_events.append(event := asyncio.Event())
+            self.tasks.append(asyncio.create_task(self._run_worker(event, delay)))
+
+    def stop_workers(self, count):
+        for _ in range(count):
+            self.stop_events.pop(0).set()
+
+    async def wait_for_workers(self, count):
+        while len((await asyncio.to_thread(self.client.get_cluster_status)).sites[0].slots_by_worker) != count:
+            for task in filter(asyncio.Task.done, self.tasks):
+                task.result()
+            await asyncio.sleep(0.1)
+
+    async def _run_worker(self, stop_event, delay):
+        await asyncio.sleep(delay)
+        membership = await PoolWorker(self._token, "simulated").join_pool(self._ports)
+        admission, network = membership.admission, TcpNetwork(membership.credentials)
+        server = WorkerServer(
+            name=admission.name,
+            site=admission.site,
+            address=membership.address,
+            submaster_addresses=admission.submaster_addresses,
+            slot_count=1,
+            profile=get_profile(),
+            network=network,
+            file_service=SimpleNamespace(root_names=["site"]),
+            create_executors=lambda _: SleepingExecutors(self._settings, Samples()),
+            pool=self._token.pool,
+        )
+        gate = PoolGate(server, network, membership.credentials, None)
+        await network.listen(membership.listening_socket, gate, gate)
+
+        async def leave_when_stopped():
+            await stop_event.wait()
+            await leave_cluster(admission.name, server, None, network, timeout=25.0)
+
+        try:
+            await run_with_background(leave_when_stopped(), server.run())
+        finally:
+            await network.close()
+
+
+def describe_state(cluster):
+    with contextlib.closing(
+        sqlite3.connect(cluster.get_node("master-0").state_directory / "metadata.sqlite")
+    ) as database:
+        record_count = sum(line.startswith("INSERT") for line in database.iterdump())
+    sizes = (f"{node.role} {psutil.Process(node.pid).memory_info().rss >> 20} MiB" for node in cluster.nodes)
+    return f"{record_count} records, {', '.join(sizes)}"
+
+
+async def measure_joins(cluster, pool, arguments):
+    print(f"at the start: {describe_state(cluster)}")
+    for index in range(arguments.waves):
+        started_at = time.monotonic()
+        with measure_usage(cluster) if index == 0 else contextlib.nullcontext():
+            pool.start_workers(arguments.workers)
+            await pool.wait_for_workers(arguments.workers)
+        seconds = time.monotonic() - started_at
+        pool.stop_workers(arguments.workers)
+        await pool.wait_for_workers(0)
+        await asyncio.gather(*pool.tasks)
+        pool.tasks.clear()
+        gc.collect()
+        print(f"{arguments.workers} joined in {seconds:.1f} s; after they left: {describe_state(cluster)}")
+
+
+def write_files(directory, count):
+    """Each is one chunk. They have the same content, so they take the same time."""
+    write_file(directory / "original", seed=1, file_index=0, event_count=100)
+    for name in (names := [f"{index:06}.root" for index in range(count)]):
+        (directory / name).unlink(missing_ok=True)
+        (directory / name).write_bytes((directory / "original").read_bytes())
+    return names
+
+
+async def measure_churn(cluster, pool, arguments):
+    async def replace_workers():
+        while arguments.replaced_fraction:
+            await asyncio.sleep(REPLACEMENT_INTERVAL_SECONDS)
+            pool.stop_workers(count := round(arguments.replaced_fraction * arguments.workers))
+            pool.start_workers(count, START_SECONDS)
+
+    def watch_query():
+        query, times = pool.client.submit(len, "main"), [time.monotonic()]
+        times += (time.monotonic() for _ in query.iter_views())
+        return query.result(), times
+
+    names = write_files(arguments.directory / "data", arguments.workers * arguments.chunks_per_worker)
+    pool.client.register_dataset("main", names, allow_duplicates=True)
+    chunk_seconds = CHUNK_SECONDS * (0.5 + pool.client.list_files("main")[0].fingerprint[-1] / 255)
+    pool.start_workers(arguments.workers)
+    await pool.wait_for_workers(arguments.workers)
+    with measure_usage(cluster):
+        view, times = await run_with_background(asyncio.to_thread(watch_query), replace_workers())
+    check_outputs(view.outputs["checksum"], sum(map(compute_checksum, names)))
+    seconds, ideal_seconds = times[-1] - times[0], arguments.chunks_per_worker * chunk_seconds
+    print(
+        f"{seconds:.1f} s, {seconds / ideal_seconds:.2f} times the ideal; {view.info.usage.chunk_count} runs of "
+        f"{len(names)} chunks; longest gap between views {max(b - a for a, b in itertools.pairwise(times)):.1f} s"
+    )
+
+
+async def run_benchmark(cluster, arguments):
+    pool = SimulatedPool(cluster, arguments)
+    try:
+        await {"joins": measure_joins, "churn": measure_churn}[arguments.case](cluster, pool, arguments)
+    finally:
+        await cancel_tasks(pool.tasks)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=["joins", "churn"])
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("--workers", type=int, default=50)
+    parser.add_argument("--waves", type=int, default=1)
+    parser.add_argument("--chunks-per-worker", type=int, default=45)
+    parser.add_argument("--replaced-fraction", type=float, default=0.1)
+    parser.add_argument("--outbound-only", action="store_true")
+    parser.add_argument("--large-results", action="store_true", help="Return 20 MB of histograms.")
+    arguments = parser.parse_args()
+    os.makedirs(arguments.directory / "data", exist_ok=True)
+    raise_file_limit()
+    configure_allocator()
+    with livehist.LocalCluster({"site": arguments.directory / "data"}, workers_per_site=0, tls=True) as cluster:
+        cluster.create_pool("batch", "site", arguments.directory / "token")
+        gc.disable()  # A collection would stall every worker at once.
+        uvloop.run(run_benchmark(cluster, arguments))
+
+
+if __name__ == "__main__":
+    main()
