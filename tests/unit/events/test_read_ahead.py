@@ -150,7 +150,7 @@ class Daemon:
 @pytest.fixture
 def daemon(request, tmp_path, monkeypatch, require_program):
     """Every job is too large to be cached at its first read."""
-    monkeypatch.setattr(cache_policy, "SMALL_JOB_BYTES", 0)
+    monkeypatch.setattr(cache_policy, "MAX_ADMITTED_BYTES", 0)
     with contextlib.ExitStack() as stack:
         if (protocol := getattr(request, "param", "node")) == "node":
             (directory := tmp_path / "data").mkdir()

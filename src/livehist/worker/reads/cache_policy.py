@@ -1,6 +1,7 @@
 """Which reads are worth the column cache: those of small jobs, which users edit and repeat, and repeated ones."""
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -8,8 +9,10 @@ from cachetools import LRUCache
 from livehist.events.cache.column_cache import compute_marker_key
 from livehist.model.chunks import Chunk
 
-# What a job may pass through the daemon at a first read. Per slot, what it may read and still be transcoded.
-SMALL_JOB_BYTES = 64 << 20
+# A job is small until it exceeds one of these. Each cached byte costs several times as much as its decompression.
+MAX_SMALL_CHUNK_BYTES = 8 << 20
+MAX_ADMITTED_BYTES = 32 << 20  # Of URLs and other nodes, on the whole worker, since they pass through its daemon.
+MAX_READ_BYTES_PER_SLOT = 64 << 20
 MAX_REJECTION_COUNT = 3  # Of a job's chunks in a row whose transcoded form was not faster.
 MAX_JOB_COUNT = 4096
 _MIN_CHARGED_BYTES = 256 << 10  # Per chunk, which bounds their number.
@@ -23,8 +26,10 @@ class _EarlierRead(NamedTuple):
 
 @dataclass
 class _JobReads:
+    is_small: bool = True
     read_bytes: int = 0
     admitted_bytes: int = 0
+    admitted_bytes_by_chunk: Counter[int] = field(default_factory=Counter)
     rejection_count: int = 0
 
 
@@ -45,23 +50,29 @@ class CachePolicy:
         return 2 * len(names & read.names) >= len(names)
 
     def record_reads(self, job_id: str, chunks: list[Chunk], names: frozenset[str], byte_count: int) -> None:
-        self._get_job(job_id).read_bytes += byte_count
+        job = self._get_job(job_id)
+        job.read_bytes += byte_count
+        job.is_small &= job.read_bytes <= MAX_READ_BYTES_PER_SLOT * self._slot_count
+        job.is_small &= byte_count <= MAX_SMALL_CHUNK_BYTES * max(len(chunks), 1)
         for chunk in chunks:
             if (size := max(byte_count // len(chunks), _MIN_CHARGED_BYTES)) <= self._capacity_bytes:
                 self._earlier_reads[compute_marker_key(chunk)] = _EarlierRead(job_id, names, size)
 
     def is_small(self, job_id: str) -> bool:
-        return self._get_job(job_id).admitted_bytes <= SMALL_JOB_BYTES
+        return self._get_job(job_id).is_small
 
-    def admit_bytes(self, job_id: str, byte_count: int) -> bool:
-        """Return whether the job stays small with a first read of `byte_count`. One refusal is final."""
-        self._get_job(job_id).admitted_bytes += byte_count
-        return self.is_small(job_id)
+    def admit_bytes(self, job_id: str, chunk: Chunk, byte_count: int) -> bool:
+        """Return whether the job stays small if `byte_count` more bytes of `chunk` are cached at their first read."""
+        if (job := self._get_job(job_id)).is_small and byte_count:
+            job.admitted_bytes += byte_count
+            job.admitted_bytes_by_chunk[chunk.index] += byte_count
+            is_chunk_small = job.admitted_bytes_by_chunk[chunk.index] <= MAX_SMALL_CHUNK_BYTES
+            job.is_small = is_chunk_small and job.admitted_bytes <= MAX_ADMITTED_BYTES
+        return job.is_small
 
     def allows_transcoding(self, job_id: str, is_reused: bool) -> bool:
         job = self._get_job(job_id)
-        is_small = job.read_bytes <= SMALL_JOB_BYTES * self._slot_count
-        return (is_reused or is_small) and job.rejection_count < MAX_REJECTION_COUNT
+        return (is_reused or job.is_small) and job.rejection_count < MAX_REJECTION_COUNT
 
     def record_transcoding(self, job_id: str, is_faster: bool) -> None:
         job = self._get_job(job_id)

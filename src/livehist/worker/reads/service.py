@@ -288,7 +288,7 @@ class ReadService:
             index, byte_count = await self._load_index(replica, prediction)
             block_ranges = [] if byte_count else self._list_uncached_ranges(replica, index, prediction)
             byte_count += sum(block_range.byte_count for block_range in block_ranges)
-            if self._is_reused(job, chunk) or self._policy.admit_bytes(job.id, byte_count):
+            if self._is_reused(job, chunk) or self._policy.admit_bytes(job.id, chunk, byte_count):
                 await self._fetch_blocks(replica, block_ranges)
             elif block_ranges:
                 prediction = replace(prediction, names=frozenset())
@@ -338,7 +338,7 @@ class ReadService:
             entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=False)
             if isinstance(replica, LocatedReplica) and _is_path(replica.opening.location):
                 self._cache.save_entries({compute_marker_key(chunk): b""})
-        elif not request.omits_misses and (is_reused or self._policy.admit_bytes(spec.job.id, byte_count)):
+        elif not request.omits_misses and (is_reused or self._policy.admit_bytes(spec.job.id, chunk, byte_count)):
             entry_by_range |= await self._fetch_blocks(replica, missing_ranges)
         return [entry_by_range.get(block_range, b"") for block_range in request.block_ranges]
 
