@@ -26,7 +26,10 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
         self.server.authorizations.append(self.headers["Authorization"])
         fault = self.server.faults.pop(0) if self.server.faults else None
         path = self.server.directory / urllib.parse.unquote(self.path[1:].partition("?")[0])
-        if fault == "hang":
+        self.server.paths.append(self.path)
+        if fault is None and (location := self.server.redirect_path(self.path)):
+            self.send_content(307, {"Location": location}, b"")
+        elif fault == "hang":
             self.server.stopped.wait()
             self.close_connection = True
         elif fault == "redirect":
@@ -37,13 +40,19 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
             self.send_range(path, is_truncated=fault == "truncate")
 
     def send_range(self, path, is_truncated):
-        first, last = map(int, re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"]).groups())
-        content = path.read_bytes()
-        headers = {"Content-Range": f"bytes {first}-{last}/{len(content)}"}
+        ranges = [(int(first), int(last)) for first, last in re.findall(r"(\d+)-(\d+)", self.headers["Range"])]
+        content, (first, last) = path.read_bytes(), ranges[0]
+        headers, body = {"Content-Range": f"bytes {first}-{last}/{len(content)}"}, content[first : last + 1]
+        if len(ranges) > 1 and self.server.edit_ranges is not None:
+            headers = {"Content-Type": "multipart/byteranges; boundary=END"}
+            part = b"\r\n--END\r\nContent-Range: bytes %d-%d/%d\r\nContent-Type: text/plain\r\n\r\n%b"
+            ranges = self.server.edit_ranges(ranges)
+            body = b"".join(part % (*item, len(content), content[item[0] : item[1] + 1]) for item in ranges)
+            body += b"\r\n--END--\r\n"
         if self.server.sends_modification_time:
             headers["Last-Modified"] = self.date_time_string(path.stat().st_mtime)
-        self.server.response_sizes.append(last + 1 - first)
-        self.send_content(*self.server.edit_response(206, headers, content[first : last + 1]), is_truncated)
+        self.server.response_sizes.append(len(body))
+        self.send_content(*self.server.edit_response(206, headers, body), is_truncated)
 
     def send_content(self, status, headers, content, is_truncated=False):
         self.send_response_only(status)
@@ -67,7 +76,9 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.url = f"https://127.0.0.1:{self.server_port}"
         self.directory = directory
         self.faults = []
-        self.authorizations = []
+        self.authorizations, self.paths = [], []
+        self.edit_ranges = list  # With None, it answers a request for several ranges with the first.
+        self.redirect_path = lambda path: None
         self.edit_response = lambda status, headers, body: (status, headers, body)
         self.response_sizes = []
         self.sends_modification_time = True

@@ -30,7 +30,15 @@ from livehist.errors import RegistrationError, UnavailableError
 from livehist.events.wildcards import remove_escapes
 from livehist.file_service.patterns import is_absolute, matches_name, prefer_literal_names
 from livehist.file_service.remote import call_with_probes
-from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, FileRequest, Listing, ScanDepth, ScanSite
+from livehist.model.catalog_messages import (
+    EXTERNAL_ROOT,
+    Descriptions,
+    FileRequest,
+    Listing,
+    Outage,
+    ScanDepth,
+    ScanSite,
+)
 from livehist.model.client_messages import CheckedFiles, Resolution
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
@@ -42,6 +50,8 @@ from livehist.transport.interface import Network
 # Long enough for a node to restart, or for the sites to find a new leader.
 UNREACHABLE_TIMEOUT = 8.0
 RETRY_INTERVAL = 0.2
+OUTAGE_TIMEOUT = 60.0  # The default `unavailable_timeout` of a query.
+FIRST_OUTAGE_DELAY, MAX_OUTAGE_DELAY = 1.0, 8.0
 BACKGROUND_FILES_PER_SERVER = 4
 BATCHES_IN_FLIGHT = 2
 # A response for URLs under no storage root contains their indexes, which are taken to be large until one is known.
@@ -122,6 +132,22 @@ def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing
     return {
         root: sorted({(name, tree_by_name[name]) for _, name in listing.matches}) for root, listing in listings.items()
     }
+
+
+def _take_outages(descriptions: Mapping[str, Descriptions]) -> dict[str, list[Outage]]:
+    """Remove and return the outages of servers that have answered for any file. Another's name may be misspelled."""
+
+    def get_server(name: str) -> str:
+        return name.split("/")[2] if is_url(name) else ""
+
+    outages_by_root = {}
+    for root, item in descriptions.items():
+        servers = {get_server(file.name) for file in item.files} if item.outages else set()
+        if outages := [outage for outage in item.outages if outage.has_answered or get_server(outage.name) in servers]:
+            outages_by_root[root], problems = outages, {outage.problem for outage in outages}
+            item.problems = [problem for problem in item.problems if problem not in problems]
+            item.outages = [outage for outage in item.outages if outage.problem not in problems]
+    return outages_by_root
 
 
 class ClusterScan:
@@ -399,7 +425,27 @@ class ClusterScan:
         url_cache: UrlCache | None = None,
         derived_files: Mapping[tuple[str, str], FileRecord] | None = None,
     ) -> dict[str, Descriptions]:
-        """Describe `files` under the roots of `listings`, in batches."""
+        """Describe `files` under the roots of `listings`. Repeat those whose storage fails, unless it seems absent."""
+        descriptions = await self._describe_batches(files, listings, depth, url_cache, derived_files)
+        deadline, delay = get_time() + (OUTAGE_TIMEOUT if self.user else 0), FIRST_OUTAGE_DELAY
+        while get_time() < deadline and (outages := _take_outages(descriptions)):
+            await asyncio.sleep(min(delay, deadline - get_time()))
+            files = {root: [(item.name, item.tree) for item in outages.get(root, ())] for root in listings}
+            self.total_count -= (file_count := sum(map(len, files.values())))
+            self.described_count -= file_count
+            for root, item in (await self._describe_batches(files, listings, depth, url_cache, derived_files)).items():
+                descriptions[root].extend(item)
+            delay = min(2 * delay, MAX_OUTAGE_DELAY)
+        return descriptions
+
+    async def _describe_batches(
+        self,
+        files: FilesByRoot,
+        listings: Mapping[str, Listing],
+        depth: ScanDepth,
+        url_cache: UrlCache | None,
+        derived_files: Mapping[tuple[str, str], FileRecord] | None,
+    ) -> dict[str, Descriptions]:
         descriptions = {root: Descriptions() for root in listings}
         known_files = {**(url_cache.known_files if url_cache else {}), **(derived_files or {})}
         self.total_count += sum(len(files[root]) for root in listings)

@@ -21,6 +21,7 @@ from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
 from livehist.model.files import ALL_USERS, Readers, StorageRoot, is_url
+from livehist.model.urls import is_http_url
 from livehist.system.hash_secret import get_hash_secret
 from livehist.transport.addresses import join_address, split_address
 
@@ -165,7 +166,7 @@ class LocalPlanner:
                 name,
                 location,
                 get_index_directory(self._state_directory, name),
-                has_only_replicas="inferred" if location.lower().startswith(("http://", "https://")) else False,
+                has_only_replicas="inferred" if is_http_url(location.lower()) else False,
                 readers=self._readers_by_site.get(name, ALL_USERS if is_url(location) else None),
             )
             for name, location in location_by_name.items()

@@ -25,6 +25,7 @@ THREAD_COUNT = 2  # The disk has a request while the other thread waits for the 
 MAX_GAP_BYTES = 4 << 10
 MIN_DIRECT_EXTENT_BYTES = 128 << 10  # On average. Smaller ones need the deep queue of the kernel's readahead.
 # Beyond a quarter of its core's share of the memory, a scan would only evict what it and others have read.
+# A repeated one may take half. What is cached already does not count.
 MAX_NEWLY_CACHED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // (4 * (os.cpu_count() or 1))
 
 _DIRECT_ALIGNMENT = 4096
@@ -79,7 +80,7 @@ class LocalRead:
         self._handle, self._track_read = source.handle, source.track_read
         self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES)
         self._is_sparse = size < len(self._extents) * MIN_DIRECT_EXTENT_BYTES
-        self._is_direct = not (self._is_sparse or source.is_reused) and self._exceeds_page_cache(size)
+        self._is_direct = not self._is_sparse and self._exceeds_page_cache(size, source.is_reused)
         if self._is_direct:
             self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES, _DIRECT_ALIGNMENT)
             buffer = np.empty(size + _DIRECT_ALIGNMENT, np.uint8)
@@ -108,7 +109,7 @@ class LocalRead:
             is_read = self._read_buffer() if self._future is None or self._future.cancel() else self._future.result()
         return (self._buffer, self._positions) if is_read else None
 
-    def _exceeds_page_cache(self, byte_count: int) -> bool:
+    def _exceeds_page_cache(self, byte_count: int, is_reused: bool) -> bool:
         """The probe itself caches a few pages, so each is at another offset."""
         global _newly_cached_bytes
         offset, size = self._extents[len(self._extents) // 2].tolist()
@@ -116,7 +117,7 @@ class LocalRead:
             if self._handle.is_cached(offset + time.monotonic_ns() % size):
                 return False
         _newly_cached_bytes += byte_count
-        return _newly_cached_bytes > MAX_NEWLY_CACHED_BYTES
+        return _newly_cached_bytes > MAX_NEWLY_CACHED_BYTES * (2 if is_reused else 1)
 
     def _read_buffer(self) -> bool:
         size, starts_readahead = self._handle.size, self._is_sparse and len(self._extents) > 1

@@ -9,12 +9,20 @@ from collections.abc import Collection, Iterator
 from livehist.errors import InvalidRequestError, RegistrationError
 from livehist.events.wildcards import matches_part, remove_escapes
 from livehist.model.files import is_url
-from livehist.model.urls import has_wildcards, is_http_url, split_parameters, strip_credentials
+from livehist.model.urls import (
+    HTTP_SCHEMES,
+    XROOTD_SCHEMES,
+    has_wildcards,
+    is_http_url,
+    split_parameters,
+    strip_credentials,
+)
 
-URL_SCHEMES = ("root", "roots", "http", "https")
+URL_SCHEMES = (*XROOTD_SCHEMES, *HTTP_SCHEMES)
 MAX_PATTERN_LENGTH = 4096
 
 _DEFAULT_PORTS = {"root:": ":1094", "roots:": ":1094", "http:": ":80", "https:": ":443"}
+_SCHEME_ALIASES = {"xroot:": "root:", "xroots:": "roots:", "dav:": "http:", "davs:": "https:"}
 _IPV6_HOST = re.compile(r"^\w+://\[[\w:.%-]+]")
 
 
@@ -68,6 +76,7 @@ def _split_location(location: str) -> list[str]:
     """Return the components of a path or URL, which are equal for equivalent spellings."""
     parts = [part for part in strip_credentials(location).split("/") if part]
     if is_url(location):
+        parts[0] = _SCHEME_ALIASES.get(parts[0], parts[0])
         parts[1:2] = [host.lower().removesuffix(_DEFAULT_PORTS.get(parts[0], "")) for host in parts[1:2]]
     return list(map(urllib.parse.unquote, parts)) if is_http_url(location) else parts
 

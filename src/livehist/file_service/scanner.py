@@ -18,6 +18,7 @@ import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import get_backend
+from livehist.events.backends.retries import StorageOutageError
 from livehist.events.files import scan_file
 from livehist.events.identity import has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
@@ -85,6 +86,8 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         # On Linux the nice value, which also sets the I/O priority, belongs to a thread. It cannot be lowered again.
         with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_BACKGROUND_NICE_INCREMENT,)) as pool:
             return pool.submit(_describe_file, task).result()
+    except StorageOutageError as error:
+        return TaskResult(error=str(error), is_outage=True, has_answered=error.has_answered)
     except (LivehistError, OSError) as error:
         return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 

@@ -43,6 +43,8 @@ class TaskResult(Struct):
     is_internal_error: bool = False
     has_process_ended: bool = False
     stored_index: bytes = b""
+    is_outage: bool = False  # See `StorageOutageError`.
+    has_answered: bool = False
 
 
 class ScannerSlots:

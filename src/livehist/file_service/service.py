@@ -33,6 +33,7 @@ from livehist.model.catalog_messages import (
     GetStoredIndex,
     ListFiles,
     Listing,
+    Outage,
     ProbeFileService,
     ReadBlocks,
     ReadIndex,
@@ -160,6 +161,8 @@ class FileService:
                 if result.is_internal_error:  # As a problem of the file, it would let `check_files` omit intact events.
                     raise RegistrationError(problem)
                 descriptions.problems.append(problem)
+                if result.is_outage:
+                    descriptions.outages.append(Outage(task.name, task.tree, problem, result.has_answered))
                 return
             index_digest = task.known_file.index_digest if task.known_file else ""
             if result.stored_index:  # A scanner of URLs is not trusted to compute the digest.

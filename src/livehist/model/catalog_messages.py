@@ -68,16 +68,27 @@ class DescribeFiles(Message):
     user: str = ""
 
 
+class Outage(Struct, frozen=True, array_like=True):
+    """A `problem` that may be temporary. With `has_answered`, the storage server has replied with an error."""
+
+    name: str
+    tree: str
+    problem: str
+    has_answered: bool
+
+
 class Descriptions(Struct):
     """Each requested file has either a record in `files` or a message that names it in `problems`."""
 
     files: list[FileRecord] = []
     problems: list[str] = []
     indexes: dict[str, bytes] = {}  # By `FileRecord.index_digest`.
+    outages: list[Outage] = []  # Some of the `problems`.
 
     def extend(self, other: "Descriptions") -> None:
         self.files += other.files
         self.problems += other.problems
+        self.outages += other.outages
         self.indexes |= other.indexes
 
 

@@ -3,6 +3,10 @@
 import glob
 import re
 
+HTTP_SCHEMES = ("http", "https", "dav", "davs")
+XROOTD_SCHEMES = ("root", "roots", "xroot", "xroots")
+
+_HTTP_PREFIXES, _XROOTD_PREFIXES = (tuple(f"{name}://" for name in item) for item in (HTTP_SCHEMES, XROOTD_SCHEMES))
 _USER_INFORMATION = re.compile(r"(?<=://)[^/]*@")
 # In a root:// URL, "?" is also a wildcard. Parameters have the form key=value.
 _XROOTD_PARAMETERS = re.compile(r"\?[\w.&-]+=.*", re.DOTALL)
@@ -10,11 +14,11 @@ _PARAMETERS = re.compile(r"\?.*", re.DOTALL)
 
 
 def is_http_url(location: str) -> bool:
-    return location.startswith(("http://", "https://"))
+    return location.startswith(_HTTP_PREFIXES)
 
 
 def is_xrootd_url(location: str) -> bool:
-    return location.startswith(("root://", "roots://"))
+    return location.startswith(_XROOTD_PREFIXES)
 
 
 def split_parameters(location: str) -> tuple[str, str]:

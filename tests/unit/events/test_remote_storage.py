@@ -3,7 +3,10 @@ import itertools
 import os
 import re
 import signal
+import subprocess
+import threading
 import types
+import urllib.parse
 
 import awkward as ak
 import numpy as np
@@ -14,6 +17,7 @@ from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends import retries
+from livehist.events.backends.byte_ranges import assemble_ranges, coalesce_ranges
 from livehist.events.backends.credentials import allow_bearer_token
 from livehist.events.backends.interface import get_backend
 from livehist.events.listing import expand_url, join_location, list_files
@@ -31,7 +35,13 @@ from tests.event_files import (
     write_rntuple,
     write_ttree,
 )
-from tests.storage_servers import start_https_server, start_xrootd_cluster, start_xrootd_server
+from tests.storage_servers import (
+    HttpsServer,
+    reserve_port,
+    start_https_server,
+    start_xrootd_cluster,
+    start_xrootd_server,
+)
 
 COLUMNS = build_columns()
 
@@ -335,3 +345,127 @@ def test_each_bearer_token_gets_its_own_xrootd_login(xrootd_server, tmp_path, mo
         register_file(url)
         assert list_files(xrootd_server.url, "*.root") == ["a b.root"]
     assert len(list_login_names()) == len(set(list_login_names())) == 2
+
+
+SCATTERED_RANGES = [(offset, 50) for offset in range(0, 300_000, 1000)]
+
+
+def open_random_file(server, url=None):
+    (server.directory / "random").write_bytes(content := np.random.default_rng(1).bytes(400_000))
+    url = url or join_location(server.url, "random")
+    return get_backend(url).open_file(url), [content[offset : offset + size] for offset, size in SCATTERED_RANGES]
+
+
+@pytest.mark.parametrize(
+    ("edit_ranges", "is_exact"),
+    [
+        (list, True),
+        (reversed, True),
+        (lambda ranges: ranges[:-1], False),
+        (lambda ranges: [(ranges[0][0], ranges[1][1]), *ranges[2:]], True),
+        (lambda ranges: [(ranges[0][0], ranges[-1][1])], False),
+        (None, False),
+    ],
+    ids=["in order", "reversed", "incomplete", "two joined", "all joined", "only the first"],
+)
+def test_https_requests_many_ranges_at_once_if_the_server_can(https_server, edit_ranges, is_exact):
+    https_server.edit_ranges = edit_ranges
+    handle, expected = open_random_file(https_server)
+    assert handle.read_ranges(SCATTERED_RANGES) == expected
+    assert (len(https_server.paths) == 3 and sum(https_server.response_sizes) < 50_000) == is_exact
+    https_server.paths.clear()
+    assert handle.read_ranges(SCATTERED_RANGES) == expected
+    assert edit_ranges or len(https_server.paths) == 1
+
+
+@pytest.mark.parametrize("status", [200, 400, 416, 501])
+def test_https_server_may_refuse_several_ranges(https_server, status):
+    https_server.edit_response = lambda *response: response if "Content-Range" in response[1] else (status, {}, b"no")
+    handle, expected = open_random_file(https_server)
+    assert handle.read_ranges(SCATTERED_RANGES) == expected
+
+
+def test_https_edit_is_detected_in_a_response_with_several_ranges(https_server):
+    handle, _ = open_random_file(https_server)
+    os.utime(https_server.directory / "random", (1e9, 1e9))
+    with pytest.raises(ReadError, match="changed while"):
+        handle.read_ranges(SCATTERED_RANGES)
+
+
+def test_https_redirection_is_remembered_until_it_expires(https_server):
+    https_server.redirect_path = lambda path: path == "/door" and "/random?ticket=1"
+    handle, expected = open_random_file(https_server, f"{https_server.url}/door")
+    assert handle.read_ranges(SCATTERED_RANGES) == expected
+    assert https_server.paths.count("/door") == 1
+    https_server.faults.append(403)
+    for _ in range(2):
+        assert handle.read_ranges(SCATTERED_RANGES[:5]) == expected[:5]
+    assert https_server.paths.count("/door") == 2
+
+
+def test_https_redirection_to_another_origin_never_gets_the_authorization(https_server, tmp_path):
+    (tmp_path / "other").mkdir()
+    with contextlib.closing(HttpsServer(tmp_path / "other", tmp_path / "server.crt", tmp_path / "server.key")) as door:
+        door.redirect_path = lambda path: https_server.url + path
+        handle, expected = open_random_file(https_server, door.url.replace("://", "://user:secret@") + "/random")
+        assert handle.read_ranges(SCATTERED_RANGES) == expected
+    assert len(door.authorizations) == 1 and door.authorizations[0]
+    assert https_server.authorizations == [None] * 3
+
+
+def test_other_spellings_of_a_scheme_read_the_same_file(server):
+    path, url = publish_file(server)
+    url = url.replace("https:", "davs:").replace("root:", "xroot:")
+    assert ak.array_equal(read_column(url, register_file(path), "Muon_pt"), COLUMNS.Muon_pt)
+
+
+def test_https_trusts_the_authorities_in_x509_cert_dir(https_server, tmp_path, monkeypatch, require_program):
+    (tmp_path / "authorities").mkdir()
+    (tmp_path / "authorities/server.pem").write_bytes((tmp_path / "server.crt").read_bytes())
+    subprocess.run([require_program("openssl"), "rehash", tmp_path / "authorities"], check=True)
+    monkeypatch.delenv("SSL_CERT_FILE")
+    monkeypatch.setenv("X509_CERT_DIR", str(tmp_path / "authorities"))
+    assert register_file(publish_file(https_server)[1]).entry_count == len(COLUMNS)
+
+
+def test_late_response_counts_and_extends_the_next_deadlines(monkeypatch):
+    def send_request(attempt):
+        attempts.append(attempt)
+        has_retried.wait(60) if not attempt.number else (has_retried.set(), is_finished.wait(60))
+        return attempt.number
+
+    monkeypatch.setattr(retries, "POLICY", retries.RetryPolicy(base_timeout_seconds=0.5, backoff_seconds=0.01))
+    attempts, has_retried, is_finished = [], threading.Event(), threading.Event()
+    assert retries.call_with_retries(send_request, "https://slow.invalid/a.root") == 0
+    assert [attempt.timeout for attempt in attempts] == [300, 0.5]
+    assert retries._get_response_seconds("slow.invalid") >= 0.5
+    is_finished.set()
+
+
+def test_xrootd_redirector_is_asked_for_another_data_server_than_a_hung_one(xrootd_server, monkeypatch):
+    from livehist.events.backends import xrootd
+
+    def open_url(file, url, **options):
+        urls.append(url)
+        return open_file(file, url, **options)
+
+    urls, open_file, (_, url) = [], xrootd.File.open, publish_file(xrootd_server)
+    monkeypatch.setattr(xrootd.File, "open", open_url)
+    monkeypatch.setattr(xrootd, "_hung_hosts", {})
+    for port in (urllib.parse.urlsplit(url).port, reserve_port()):
+        xrootd._exclude_hung_servers(url, types.SimpleNamespace(get_property=lambda _, port=port: f"localhost:{port}"))
+        get_backend(url).open_file(url).close()
+    assert urls == [url, f"{url}?tried=localhost"]
+
+
+@pytest.mark.parametrize("max_gap", [0, 30])
+def test_coalesced_ranges_are_disjoint_and_have_every_byte(max_gap):
+    generator = np.random.default_rng(2)
+    content = generator.bytes(3000)
+    for _ in range(200):
+        ranges = [(offset, size) for offset, size in generator.integers(0, [2000, 300], (12, 2)).tolist()]
+        requests = coalesce_ranges(ranges, max_gap, 200)
+        assert all(0 < size <= 200 for _, size in requests)
+        assert all(sum(first) <= second[0] for first, second in itertools.pairwise(requests))
+        parts = [(offset, content[offset : offset + size]) for offset, size in requests]
+        assert assemble_ranges(requests, parts, ranges) == [content[offset : offset + size] for offset, size in ranges]

@@ -40,7 +40,7 @@ def test_unclosed_file_is_reported_as_such(tmp_path):
 
 
 def test_error_response_for_one_file_leaves_the_others_their_attempts(monkeypatch):
-    def send_request():
+    def send_request(attempt):
         if failures.pop():
             raise retries.ServerError("HTTP status 500")
         return "content"
@@ -53,7 +53,7 @@ def test_error_response_for_one_file_leaves_the_others_their_attempts(monkeypatc
 
 
 def test_server_that_fails_every_file_gets_one_attempt_for_each(monkeypatch):
-    def send_request():
+    def send_request(attempt):
         raise retries.ServerError("HTTP status 502")
 
     monkeypatch.setattr(time, "sleep", lambda _: None)

@@ -59,14 +59,14 @@ def test_chunks_of_a_file_on_a_silent_server_share_one_request(monkeypatch, reco
     monkeypatch.setattr(retries, "OUTAGE_POLICY", retries.RetryPolicy(attempt_count=1, base_timeout_seconds=60))
     for _ in range(10):
         with pytest.raises(ReadError, match="timed out"):
-            retries.call_with_retries(recovery.wait, "https://storage.invalid/0.root")
+            retries.call_with_retries(lambda _: recovery.wait(), "https://storage.invalid/0.root")
     assert len(calls) == 1
     for name in ("1.root", "0.root"):  # Another file is tried, and its success ends the outage.
-        assert retries.call_with_retries(lambda: "content", f"https://storage.invalid/{name}") == "content"
+        assert retries.call_with_retries(lambda _: "content", f"https://storage.invalid/{name}") == "content"
 
 
 def test_read_that_the_scheduler_repeats_has_one_attempt(monkeypatch):
-    def fail_request():
+    def fail_request(attempt):
         attempt_times.append(time.monotonic())
         raise retries.TransientError("no answer")
 

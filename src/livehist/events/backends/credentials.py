@@ -22,7 +22,7 @@ def _list_root_prefixes() -> tuple[str, ...]:
 def allow_bearer_token(root_location: str) -> None:
     """Let requests under `root_location` carry the token, unless they are unencrypted. Any user can name other URLs."""
     url = urllib.parse.urlsplit(root_location)
-    if url.scheme == "https" or (url.scheme == "http" and url.hostname in _LOOPBACK_HOSTS):
+    if url.scheme in ("https", "davs") or (url.scheme in ("http", "dav") and url.hostname in _LOOPBACK_HOSTS):
         prefix = strip_credentials(root_location).rstrip("/") + "/"
         os.environ[_ROOTS_VARIABLE] = "\n".join({*_list_root_prefixes(), prefix})
 

@@ -7,12 +7,12 @@ from typing import NamedTuple, Protocol, cast
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.model.codec import Buffer
 from livehist.model.files import is_url
-from livehist.model.urls import strip_credentials
+from livehist.model.urls import HTTP_SCHEMES, XROOTD_SCHEMES, strip_credentials
 
 ByteRange = tuple[int, int]  # (offset, size)
 ReadRanges = Callable[[Sequence[ByteRange]], list[Buffer]]
 
-_MODULE_BY_SCHEME = {"http": "http", "https": "http", "root": "xrootd", "roots": "xrootd"}
+_MODULE_BY_SCHEME = dict.fromkeys(HTTP_SCHEMES, "http") | dict.fromkeys(XROOTD_SCHEMES, "xrootd")
 
 
 class StaleHandleError(ReadError):

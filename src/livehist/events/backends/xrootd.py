@@ -9,7 +9,6 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from XRootD.client.env import EnvPutInt
@@ -19,21 +18,27 @@ from XRootD.client.flags import DirListFlags, HostTypes, StatInfoFlags
 from XRootD.client.url import URL
 
 from livehist.errors import ReadError
+from livehist.events.backends.byte_ranges import Part, assemble_ranges, batch_ranges, coalesce_ranges
 from livehist.events.backends.credentials import add_login_name
 from livehist.events.backends.interface import AccessDeniedError, ByteRange, DirectoryEntry, StaleHandleError
-from livehist.events.backends.retries import ServerError, TransientError, call_with_retries, compute_timeout, start_call
+from livehist.events.backends.retries import Attempt, ServerError, TransientError, call_with_retries, compute_timeout
+from livehist.events.backends.threads import map_concurrently, start_call
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
 
 # A server's default limits are 1024 elements per vector read and 2 MiB - 16 bytes per element.
 MAX_ELEMENT_COUNT = 1024
 MAX_ELEMENT_BYTES = 1 << 20
+MAX_VECTOR_BYTES = 8 << 20
 MAX_CONCURRENT_READ_COUNT = 8
 MAX_CONCURRENT_STAT_COUNT = 16
 
 # A server shares one descriptor among all clients of a path, so an open file hides the one that has replaced it.
 IDLE_CLOSE_SECONDS = 2.0
 REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
+
+PING_TIMEOUT = 2.0
+HUNG_SERVER_SECONDS = 60.0  # For this long, a redirector is asked for another data server.
 
 _ERROR_RESPONSE = 400  # errErrorResponse
 _IS_CACHE = 0x80  # kXR_attrCache
@@ -51,12 +56,15 @@ EnvPutInt("StreamErrorWindow", 0)
 EnvPutInt("TimeoutResolution", 1)
 
 
+_hung_hosts: dict[tuple[str, str], float] = {}  # The end of its exclusion, by redirector and data server.
+
+
 class _NotFoundError(ReadError):
     """The server has no file or directory at the URL."""
 
 
-def _call_server(url: str, method: Callable[..., Any], *arguments: object, byte_count: int = 0) -> Any:
-    status, response = method(*arguments, timeout=math.ceil(compute_timeout(byte_count)))
+def _call_server(url: str, method: Callable[..., Any], *arguments: object, timeout: float = 0.0) -> Any:
+    status, response = method(*arguments, timeout=math.ceil(timeout or compute_timeout()))
     if status.ok and status.code == _PARTIAL_SUCCESS:
         raise TransientError("the response is incomplete")
     if status.ok:
@@ -99,6 +107,42 @@ def _is_replaced(file: Any, status: Any) -> bool:
     return not (has_other_id or host_type & _IS_CACHE)
 
 
+def _exclude_hung_servers(url: str, previous_file: Any) -> None:
+    """Ping the data server of `previous_file`, or else those that the redirector of `url` locates the file at."""
+    redirector = URL(url)
+
+    def ping_server(address: str) -> None:
+        server = URL(f"{redirector.protocol}://{address}")
+        if server.hostname != redirector.hostname:
+            try:
+                _call_server(url, _open_file_system(server).ping, timeout=PING_TIMEOUT)
+            except (ReadError, ServerError):  # It has answered.
+                pass
+            except TransientError:
+                _hung_hosts[redirector.hostid, server.hostname] = time.monotonic() + HUNG_SERVER_SECONDS
+
+    with contextlib.suppress(ReadError, TransientError):
+        if previous_file is not None:
+            addresses = [previous_file.get_property("DataServer")]
+        else:
+            locate = _open_file_system(redirector).locate
+            locations = _call_server(url, locate, redirector.path_with_params, _PREFER_HOST_NAMES, timeout=PING_TIMEOUT)
+            addresses = [location.address for location in locations]
+        map_concurrently(ping_server, addresses, MAX_CONCURRENT_STAT_COUNT)
+
+
+def _open_url(url: str, timeout: float) -> Any:
+    """A hung data server is used only if the redirector has no other."""
+    redirector, now = URL(url).hostid, time.monotonic()
+    if hosts := [host for (origin, host), end in list(_hung_hosts.items()) if origin == redirector and now < end]:
+        parameter = f"{'&' if split_parameters(url)[1] else '?'}tried={','.join(hosts)}"
+        with contextlib.suppress(ReadError, ServerError):
+            _call_server(url, (file := File()).open, add_login_name(url + parameter), timeout=timeout)
+            return file
+    _call_server(url, (file := File()).open, add_login_name(url), timeout=timeout)
+    return file
+
+
 class XrootdFile:
     """The server's descriptor is closed while no call has used it for `IDLE_CLOSE_SECONDS`."""
 
@@ -107,7 +151,7 @@ class XrootdFile:
         self._file: Any = None
         self._lock = threading.Lock()
         self._call_count = 0
-        self._idle_timer: threading.Timer | None = None
+        self._has_idle_timer, self._idle_deadline = False, 0.0
         status = self._open_file(allows_replaced)
         self.size: int = status.size
         self.stamp = self.full_stamp = _encode_stamp(status)
@@ -119,7 +163,7 @@ class XrootdFile:
     def _open_file(self, allows_replaced: bool) -> Any:
         """Return the status of the file that is at the path now, unless `allows_replaced`."""
 
-        def read_status(file: Any) -> Any:
+        def read_status(file: Any, timeout: float) -> Any:
             # Without `force`, the client returns the status that came with the response to the open request.
             status = _call_server(self._url, file.stat)
             return None if not allows_replaced and _is_replaced(file, status) else status
@@ -136,17 +180,19 @@ class XrootdFile:
             time.sleep(random.SystemRandom().uniform(0.1, 0.5) * IDLE_CLOSE_SECONDS)
         return status
 
-    def _call_with_file(self, operation: Callable[[Any], Any], byte_count: int = 0) -> Any:
+    def _call_with_file(self, operation: Callable[[Any, float], Any], byte_count: int = 0) -> Any:
         """Call `operation` with the open file, which concurrent calls share. Each retry opens the URL again."""
         with self._lock:
             self._call_count += 1
-            untried_files = [self._file]
+            first_file = self._file
 
-        def attempt_operation() -> Any:
-            if (file := untried_files.pop() if untried_files else None) is None:
-                self._file, file = None, File()
-                _call_server(self._url, file.open, add_login_name(self._url))
-            result = operation(file)
+        def attempt_operation(attempt: Attempt) -> Any:
+            if (file := first_file) is None or attempt.number:
+                if attempt.number == 1:
+                    _exclude_hung_servers(self._url, first_file)
+                self._file = None
+                file = _open_url(self._url, attempt.timeout)
+            result = operation(file, attempt.timeout)
             self._file = file
             return result
 
@@ -161,52 +207,51 @@ class XrootdFile:
                 self._restart_idle_timer()
 
     def _restart_idle_timer(self) -> None:
-        if self._idle_timer is not None:
-            self._idle_timer.cancel()
-        if self._file is not None and not self._call_count:
-            self._idle_timer = threading.Timer(IDLE_CLOSE_SECONDS, self._close_if_idle)
-            self._idle_timer.daemon = True
-            self._idle_timer.start()
+        """A timer is a thread, so a running one is left to find the later deadline."""
+        self._idle_deadline = time.monotonic() + IDLE_CLOSE_SECONDS
+        if self._file is not None and not self._has_idle_timer:
+            self._has_idle_timer = True
+            start_call(functools.partial(_close_when_idle, self))
 
-    def _close_if_idle(self) -> None:
+    def close_if_idle(self) -> float:
+        """Return the seconds until the next check, or 0 if the descriptor is closed."""
         with self._lock:
-            if not self._call_count:
-                self.close()
+            seconds = IDLE_CLOSE_SECONDS if self._call_count else self._idle_deadline - time.monotonic()
+            if self._file is not None and seconds > 0:
+                return seconds
+            self._has_idle_timer = False
+            self.close()
+            return 0.0
 
-    def _read_status(self, file: Any) -> Any:
-        return _call_server(self._url, functools.partial(file.stat, force=True))
-
-    def _read_elements(self, elements: list[ByteRange], byte_count: int, file: Any) -> list[bytes]:
-        response = _call_server(self._url, file.vector_read, elements, byte_count=byte_count)
-        if _encode_stamp(self._read_status(file)) != self.stamp:
+    def _read_elements(self, elements: list[ByteRange], file: Any, timeout: float) -> list[Part]:
+        chunks = _call_server(self._url, file.vector_read, elements, timeout=timeout).chunks
+        if _encode_stamp(_call_server(self._url, functools.partial(file.stat, force=True))) != self.stamp:
             raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
-        if [(chunk.offset, len(chunk.buffer)) for chunk in response.chunks] != elements:
+        if [(chunk.offset, len(chunk.buffer)) for chunk in chunks] != elements:
             raise TransientError("the server returned other ranges than those requested")
-        return [chunk.buffer for chunk in response.chunks]
+        return [(chunk.offset, chunk.buffer) for chunk in chunks]
 
-    def _read_batch(self, elements: list[ByteRange]) -> list[bytes]:
-        byte_count = sum(size for _, size in elements)
-        operation = functools.partial(self._read_elements, elements, byte_count)
-        return list(self._call_with_file(operation, byte_count))
+    def _read_batch(self, elements: list[ByteRange]) -> list[Part]:
+        byte_count = sum([size for _, size in elements])
+        return list(self._call_with_file(functools.partial(self._read_elements, elements), byte_count))
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """The client rejects the response to a vector read with equal elements, as RNTuple's shared pages have."""
-        elements_by_range = [
-            [(offset + start, min(MAX_ELEMENT_BYTES, size - start)) for start in range(0, size, MAX_ELEMENT_BYTES)]
-            for offset, size in ranges
-        ]
-        elements = list(dict.fromkeys(itertools.chain.from_iterable(elements_by_range)))
-        batches = [elements[first : first + MAX_ELEMENT_COUNT] for first in range(0, len(elements), MAX_ELEMENT_COUNT)]
-        with ThreadPoolExecutor(MAX_CONCURRENT_READ_COUNT) as pool:
-            contents = dict(zip(elements, itertools.chain(*pool.map(self._read_batch, batches)), strict=True))
-        return [b"".join(map(contents.__getitem__, elements)) for elements in elements_by_range]
+        elements = coalesce_ranges(ranges, 0, MAX_ELEMENT_BYTES)
+        batches = batch_ranges(elements, MAX_ELEMENT_COUNT, MAX_VECTOR_BYTES)
+        parts = itertools.chain(*map_concurrently(self._read_batch, batches, MAX_CONCURRENT_READ_COUNT))
+        return assemble_ranges(elements, list(parts), ranges)
 
     def close(self) -> None:
         """Close in the background, since the server may not answer."""
         file, self._file = self._file, None
-        self._restart_idle_timer()
         if file is not None:
             start_call(functools.partial(_call_server, self._url, file.close))
+
+
+def _close_when_idle(handle: XrootdFile) -> None:
+    while seconds := handle.close_if_idle():
+        time.sleep(seconds)
 
 
 open_file = XrootdFile
@@ -222,7 +267,9 @@ def _query_file_system(location: str, method_name: str, *arguments: object, pref
     method = getattr(_open_file_system(url), method_name)
     path = prefix + url.path_with_params
     try:
-        return call_with_retries(lambda: _call_server(location, method, path, *arguments), location)
+        return call_with_retries(
+            lambda attempt: _call_server(location, method, path, *arguments, timeout=attempt.timeout), location
+        )
     except _NotFoundError:
         return None
 
@@ -266,7 +313,7 @@ def is_file(location: str, data_server_count: int | None = None) -> bool:
 def _locate_directory(location: str, data_server_count: int | None) -> list[str]:
     """Return the URL of `location` at each data server. A redirector's own listing has at most one server's files."""
     url = URL(location)
-    host_type = call_with_retries(lambda: _request_host_type(location), location)
+    host_type = call_with_retries(lambda _: _request_host_type(location), location)
     if host_type & _IS_PROXY and data_server_count != 1:
         raise ReadError(
             f"cannot expand a glob at {strip_credentials(location)}: it is a proxy, whose listing is incomplete if its "
@@ -306,8 +353,7 @@ def _list_server_directory(url: str) -> list[DirectoryEntry]:
                 status = _query_file_system(f"{directory.removesuffix('/')}/{name}{parameters}", "stat")
         return DirectoryEntry(name, None if status is None else _is_directory(status))
 
-    with ThreadPoolExecutor(MAX_CONCURRENT_STAT_COUNT) as pool:
-        return list(pool.map(build_entry, names))
+    return map_concurrently(build_entry, names, MAX_CONCURRENT_STAT_COUNT)
 
 
 def list_directory(location: str, data_server_count: int | None) -> list[DirectoryEntry]:

@@ -39,7 +39,8 @@ _zstd, _lz4, _deflate, _xxhash = (
     for name in ("numcodecs.zstd", "numcodecs.lz4", "deflate._deflate", "xxhash._xxhash")
 )
 _zstd.ZSTD_createDCtx.restype = _deflate.libdeflate_alloc_decompressor.restype = ctypes.c_int64
-_XXH3_ADDRESS = get_function_address(_xxhash, "XXH3_64bits")
+_XXH3_NAME = "XXH3_64bits_dispatch" if hasattr(_xxhash, "XXH3_64bits_dispatch") else "XXH3_64bits"  # x86 has both.
+_XXH3_ADDRESS = get_function_address(_xxhash, _XXH3_NAME)
 # The items of `_Codecs.addresses`. The last six are the `ZSTD_outBuffer` and the `ZSTD_inBuffer` of a call.
 _RESET_ZSTD, _RUN_ZSTD, _RUN_ZLIB, _RUN_LZ4, _XXH64, _ZSTD_CONTEXT, _ZLIB_CONTEXT, _OUTPUT, _INPUT = *range(8), 10
 
