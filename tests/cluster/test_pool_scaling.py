@@ -41,9 +41,9 @@ def test_slurm_jobs_behind_a_firewall_survive_a_preemption(sites, tmp_path, requ
         scaler = start_scaler(pool, *options, "--worker-options", worker_options)
         wait_until(lambda: "Scaling pool" in scaler.log_path.read_text())
         assert not list_jobs()
-        query = cluster.connect().submit(list_ids, "*.root", unavailable_timeout=3, speculation=False)
+        query = cluster.connect().submit(list_ids, "*.root", unavailable_timeout=1, speculation=False)
         wait_until(list_jobs)
-        time.sleep(4)
+        time.sleep(2)
         assert query.get_info().status == "running"
         set_partition_state("UP")
         wait_until(lambda: len(read_calls()) >= 2, 120)

@@ -1,6 +1,7 @@
 """Workers join with a token file, work over outbound connections, and leave without a loss or a record."""
 
 import json
+import os
 import signal
 import sqlite3
 import time
@@ -56,7 +57,10 @@ def test_pool_alone_merges_large_results_and_writes_a_skim_that_outlives_it(site
             worker.kill()
         wait_until(lambda: not pool.list_workers())
         assert client.get_cluster_status().sites[0].lost_workers == []
+        for path in tmp_path.glob("tmp/*/*/lock"):
+            os.utime(path, (0, 0))
         pool.start_workers(1, *options)
+        wait_until(lambda: len(list(tmp_path.glob("tmp/livehist-workers-*/*"))) == 1)
         assert read_ids(client, "skim") == IDS
         with closing(sqlite3.connect(cluster.get_node("master-0").state_directory / "metadata.sqlite")) as database:
             assert not any("batch-" in line for line in database.iterdump() if "workers/" in line)
@@ -160,3 +164,20 @@ def test_worker_without_the_index_directory_gets_the_indexes_from_its_sub_master
         copies = sorted(path.read_bytes() for path in tmp_path.glob("tmp/*/*/indexes/site/*/*.index"))
         assert copies == sorted(path.read_bytes() for path in index_directory.glob("site/*/*.index"))
         assert len(copies) == FILE_COUNT
+
+
+def test_outbound_worker_outlives_its_sub_master_and_the_leader(sites, tmp_path, require_program):
+    require_program("etcd")
+    with (
+        livehist.LocalCluster(sites | {"other": None}, 0, wan_rtt_ms=2, master_count=3, tls=True) as cluster,
+        PoolProcesses(cluster, tmp_path) as pool,
+    ):
+        (client := cluster.connect()).register_dataset("main", "*.root")
+        pool.start_workers(1, "--outbound-only")
+        submit_skim(client, "skim").result(120)
+        (file,) = client.list_files("skim")
+        assert set(file.replicas) == {"derived@submaster-site", "derived@submaster-other"}
+        cluster.kill_node(client.get_cluster_status().leader)
+        pool.start_workers(1, "--outbound-only")
+        cluster.kill_node("submaster-site")
+        assert read_ids(client, "main") == read_ids(client, "skim") == IDS

@@ -6,6 +6,7 @@ import pytest
 
 import livehist
 from livehist.errors import AuthenticationError
+from livehist.model.client_messages import ReadChunkFile
 from tests.cluster.test_catalog import write_events
 from tests.cluster.test_derived_data import wait_until
 from tests.storage_servers import start_https_server
@@ -59,10 +60,12 @@ def test_other_users_get_nothing_from_the_root(server, tmp_path):
 
 def test_user_who_loses_access_is_stopped_and_cannot_resume(server):
     with livehist.LocalCluster({"site": server.url}, 1) as cluster:
-        query = cluster.connect("bob").submit(lambda events: time.sleep(600), "private.root")
+        query = (bob := cluster.connect("bob")).submit(lambda events: time.sleep(600), "private.root")
         path = cluster.get_node("submaster-site").config_path
         path.write_text(path.read_text().replace('readers = "all"', 'readers = ["alice"]'))
         cluster.restart_node("submaster-site")
         wait_until(lambda: query.get_info().status == "stopped")
         with pytest.raises(AuthenticationError, match="may not read"):
             query.resume()
+        with pytest.raises(AuthenticationError, match="may not read"):
+            bob._connection.call(ReadChunkFile(query.id, chunk_index=0, file_index=0, offset=0, size=100))

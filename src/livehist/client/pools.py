@@ -48,5 +48,5 @@ class PoolClient:
         return self._connection.call(messages.ListPools()).get_message(messages.Pools).pools
 
     def get_demand(self, name: str, job_count: int) -> messages.Demand:
-        """Also tell the leader that the pool has `job_count` unfinished batch jobs, for which queries then wait."""
+        """Also tell the leader that the pool has `job_count` unfinished batch jobs."""
         return self._connection.call(messages.GetDemand(name, job_count)).get_message(messages.Demand)

@@ -5,8 +5,11 @@ import contextlib
 import importlib
 import os
 import shutil
+import socket
 import stat
 import tempfile
+import threading
+import time
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +19,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livehist.deploy.config import PoolWorkerConfig, resolve_location
-from livehist.deploy.files import get_index_directory
+from livehist.deploy.files import get_index_directory, lock_state_directory
 from livehist.errors import InvalidRequestError, LivehistError
 from livehist.membership.job_resources import JobResources, measure_job_resources
 from livehist.membership.join import Membership, PoolWorker
@@ -24,6 +27,7 @@ from livehist.membership.token_file import JoinToken, read_token_file
 from livehist.model.files import StorageRoot, is_url
 
 CACHE_FRACTION = 1 / 4  # Of the free disk space, for each of the column cache and the environments.
+MIN_ABANDONED_SECONDS = 10.0
 _DERIVED_KEYS = {"name", "site", "address", "listen_address", "state_directory", "submaster_addresses", "pool", "tls"}
 
 
@@ -51,13 +55,23 @@ def _create_state_directory(name: str) -> Iterator[Path]:
         parent.mkdir(mode=0o700, exist_ok=True)
         if (status := parent.lstat()).st_uid != os.geteuid() or not stat.S_ISDIR(status.st_mode):
             raise LivehistError(f"{parent} is not a directory of this account; set TMPDIR to another directory")
-        (directory := parent / name).mkdir(mode=0o700)
+        (directory := parent / f"{name}@{socket.gethostname()}").mkdir(mode=0o700)
     except OSError as error:
         raise LivehistError(f"cannot create a state directory in {parent}: {error}; set TMPDIR") from error
+    threading.Thread(target=_remove_abandoned_directories, args=[parent], daemon=True).start()
     try:
         yield directory
     finally:
         shutil.rmtree(directory, ignore_errors=True)
+
+
+def _remove_abandoned_directories(parent: Path) -> None:
+    """Remove what killed workers have left. Locks may not reach other hosts, and a new worker has none yet."""
+    for lock_path in parent.glob(f"*@{socket.gethostname()}/lock"):
+        with contextlib.suppress(OSError, LivehistError):
+            if time.time() - lock_path.stat().st_mtime > MIN_ABANDONED_SECONDS:
+                with lock_state_directory(lock_path.parent):
+                    shutil.rmtree(lock_path.parent)
 
 
 def _adopt_root(root: StorageRoot, state_directory: Path) -> StorageRoot:

@@ -14,7 +14,7 @@ from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.master.root_access import RootAccess
-from livehist.model.client_messages import ControlQuery, Datasets, RefreshDataset, VerifyDataset
+from livehist.model.client_messages import ControlQuery, Datasets, ReadChunkFile, RefreshDataset, VerifyDataset
 from livehist.model.message import Message
 from livehist.model.queries import Status
 from livehist.tasks import run_all
@@ -52,9 +52,9 @@ class DatasetChecks:
             case RefreshDataset(name) | VerifyDataset(name) if self._access.list_forbidden_roots(user):
                 with contextlib.suppress(NotFoundError):  # A repeated request may have an outcome even so.
                     await self._access.check_datasets(user, [self._catalog.get_dataset(name, user)])
-            case ControlQuery(query_id, "resume"):
+            case ControlQuery(query_id, "resume") | ReadChunkFile(query_id=query_id):
                 with contextlib.suppress(NotFoundError):
-                    query = await self._table.get_query(query_id, user, is_change=True)
+                    query = await self._table.get_query(query_id, user)
                     await self._access.check_datasets(query.user, query.definition.datasets)
 
     async def complete_reply(self, reply: Reply) -> Reply:

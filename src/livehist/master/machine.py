@@ -78,7 +78,7 @@ class MasterMachine(Parent[ClusterJob]):
         # A master that is restored from a backup repeats its terms.
         super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
         self.may_time_out = True  # False while another master may reach sites that this one does not.
-        self.expects_workers: Callable[[], bool] = bool  # Whether batch jobs are pending.
+        self.expects_workers: Callable[[], bool] = bool  # Whether a batch system is asked for them.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self._topology = Topology(self.children)
         self._member_changes: list[MemberChange] = []

@@ -32,7 +32,7 @@ class PoolService:
         self._machine = machine
         self._runner = runner
         self._master_addresses = master_addresses
-        machine.expects_workers = pools.has_jobs
+        machine.expects_workers = pools.has_scaler
 
     async def answer_request(self, message: Message, user: str) -> Message:
         if isinstance(user, PoolUser):

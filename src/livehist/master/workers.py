@@ -62,6 +62,7 @@ class WorkerTable:
         self._records: dict[str, _WorkerRecord] = {}  # By name.
         self._reattach_deadlines: dict[str, float] = {}  # Of the absent workers whose drain was requested.
         self._draining_submasters: dict[str, str] = {}  # The incarnation of each, by name.
+        self._has_pool_without_ptrace = False  # In this term. The pool may have no worker at a submission.
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
@@ -96,7 +97,7 @@ class WorkerTable:
         is_attached = any(
             item.forbids_ptrace for site in self._sites.values() for item in site.capacity.members.values()
         )
-        return is_attached or any(record.forbids_ptrace for record in lost_records)
+        return is_attached or self._has_pool_without_ptrace or any(record.forbids_ptrace for record in lost_records)
 
     async def drain_node(self, name: str) -> bool | None:
         """Drain a sub-master or a worker, which may be lost. Return whether it can be stopped, or None if unknown."""
@@ -171,7 +172,8 @@ class WorkerTable:
         """Only a restart ends a drain."""
         for site in self._sites.values():
             for name, slot_count in site.capacity.slots_by_worker.items():
-                if site.capacity.members[name].pool:
+                if (member := site.capacity.members[name]).pool:
+                    self._has_pool_without_ptrace |= member.forbids_ptrace
                     continue
                 record = _build_record(site, name)
                 if slot_count and self._records.get(name) != record and not self._is_draining(name, record.incarnation):

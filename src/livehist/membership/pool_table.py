@@ -142,8 +142,9 @@ class PoolTable:
         self._get_record(name)
         self._job_reports[name] = job_count, get_time() + JOB_REPORT_SECONDS
 
-    def has_jobs(self) -> bool:
-        return any(map(self._count_jobs, self._job_reports))
+    def has_scaler(self) -> bool:
+        """Return whether `livehist pool run` is active. It requests a worker for any query that has none."""
+        return any(get_time() < expiry_time for _, expiry_time in self._job_reports.values())
 
     def list_pools(self) -> list[PoolInfo]:
         infos = {name: PoolInfo(name, record.site, 0, 0, 0) for name, record in sorted(self._records.items())}

@@ -19,14 +19,13 @@ logger = logging.getLogger(__name__)
 
 
 class Scaler:
-    """`get_demand` takes the number of jobs, for which the leader then lets queries wait."""
+    """`get_demand` takes the number of jobs. While it is being called, queries wait for a first worker."""
 
     def __init__(self, jobs: BatchJobs, policy: ScalingPolicy, get_demand: Callable[[int], Demand]) -> None:
         self._jobs = jobs
         self._policy = policy
         self._get_demand = get_demand
         self._status_time = self._submission_time = -math.inf  # When the next of each is due.
-        self._target_job_count = 0
         self._failed_round_count = 0  # Of those in which jobs ended or were refused, since the pool last had a worker.
 
     def run(self) -> None:
@@ -43,7 +42,7 @@ class Scaler:
             self._jobs.cancel_jobs(len(self._jobs))
 
     def scale_pool(self, now: float) -> None:
-        demand = self._get_demand(max(len(self._jobs), self._target_job_count))
+        demand = self._get_demand(len(self._jobs))
         if demand.worker_count:
             self._failed_round_count = 0
         if now >= self._status_time:
@@ -51,11 +50,11 @@ class Scaler:
             if descriptions := self._jobs.take_ended_jobs():
                 self._record_failures(descriptions)
         previous_count = len(self._jobs)
-        self._target_job_count, max_count = self._policy.compute_job_range(demand, now)
+        min_count, max_count = self._policy.compute_job_range(demand, now)
         self._jobs.cancel_jobs(max(0, previous_count - max_count))
         if now >= self._submission_time:
             try:
-                for _ in range(min(self._target_job_count - previous_count, MAX_SUBMISSIONS_PER_STEP)):
+                for _ in range(min(min_count - previous_count, MAX_SUBMISSIONS_PER_STEP)):
                     self._jobs.submit_job()
             except LivehistError as error:  # The account may have reached its limit of jobs.
                 self._submission_time = now + STATUS_INTERVAL_SECONDS
