@@ -67,6 +67,12 @@ def check_profile(local: Mapping[str, str], remote: Mapping[str, str], remote_na
         raise VersionMismatchError(_describe_differences(keys, local, remote, remote_name))
 
 
+def check_query_profile(local: Mapping[str, str], stored: Mapping[str, str], query_id: str) -> None:
+    """Like `check_profile`. A later livehist continues the query by the versions that its plan and options record."""
+    local, stored = ({key: profile[key] for key in profile.keys() - {"livehist"}} for profile in (local, stored))
+    check_profile(local, stored, f"query {query_id}")
+
+
 def list_client_differences(local: Mapping[str, str], client: Mapping[str, str]) -> set[str]:
     """Return the libraries whose versions differ, or raise `VersionMismatchError` if no environment can match.
 

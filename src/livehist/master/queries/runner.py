@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.job_errors import describe_job_error
-from livehist.environment.profile import check_profile
+from livehist.environment.profile import check_query_profile
 from livehist.errors import InvalidRequestError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
@@ -117,7 +117,7 @@ class QueryRunner:
             if query.status is Status.CANCELLED:
                 raise InvalidRequestError(f"query {query.id} was cancelled, so it cannot be resumed; submit it again")
             if can_change(query.status, Status.QUEUED):
-                check_profile(self._profile, query.definition.profile, f"query {query.id}")
+                check_query_profile(self._profile, query.definition.profile, query.id)
                 if violation := self._table.find_quota_violation(query.user):
                     raise InvalidRequestError(violation)
                 if records:
@@ -207,7 +207,7 @@ class QueryRunner:
 
     async def _start_job(self, query: StoredQuery) -> None:
         try:
-            check_profile(self._profile, query.definition.profile, f"query {query.id}")
+            check_query_profile(self._profile, query.definition.profile, query.id)
             for name, metadata in query.definition.metadata_by_dataset.items():
                 check_nesting(name, metadata)
         except (VersionMismatchError, InvalidRequestError) as error:  # The cluster was upgraded while the query ran.
