@@ -5,7 +5,7 @@ from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index, read_cluster_boundaries
 from livehist.events.identity import drop_stamp_revision
 from livehist.events.index.file_index import FileIndex
-from livehist.events.index.store import StoredIndex, decode_record
+from livehist.events.index.store import StoredIndex
 from livehist.events.sources import BuildIndex, FileSource
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord
@@ -37,7 +37,7 @@ def scan_file(
         read_boundaries=read_boundaries if depth <= ScanDepth.REFRESH else None,
     )
     source.close()
-    boundaries = (decode_record(source.identity.index, FileIndex) or source.identity).cluster_boundaries
+    boundaries = (source.identity.file_index or source.identity).cluster_boundaries
     file = FileRecord(
         name=name,
         tree=tree,

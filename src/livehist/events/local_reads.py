@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.errors import ReadError
-from livehist.events.backends.local import LocalFile
+from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile
 from livehist.events.decoding.kernels import can_cache_kernels, merge_ranges
 from livehist.events.sources import FileSource, ReadResult
 from livehist.system.linux import get_fork_count, libc
@@ -23,7 +23,6 @@ from livehist.system.native_calls import call_address, get_function_address
 
 THREAD_COUNT = 2  # The disk has a request while the other thread waits for the GIL.
 MAX_GAP_BYTES = 4 << 10
-MIN_DIRECT_EXTENT_BYTES = 128 << 10  # On average. Smaller ones need the deep queue of the kernel's readahead.
 # Beyond a quarter of its core's share of the memory, a scan would only evict what it and others have read.
 # A repeated one may take half. What is cached already does not count.
 MAX_NEWLY_CACHED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // (4 * (os.cpu_count() or 1))
@@ -79,7 +78,7 @@ class LocalRead:
         assert isinstance(source.handle, LocalFile)
         self._handle, self._track_read = source.handle, source.track_read
         self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES)
-        self._is_sparse = size < len(self._extents) * MIN_DIRECT_EXTENT_BYTES
+        self._is_sparse = size < len(self._extents) * MIN_DENSE_RANGE_BYTES
         self._is_direct = not self._is_sparse and self._exceeds_page_cache(size, source.is_reused)
         if self._is_direct:
             self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES, _DIRECT_ALIGNMENT)

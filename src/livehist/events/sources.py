@@ -96,10 +96,6 @@ def _has_only_new_attributes(handle: FileHandle, stored: StoredIndex) -> bool:
     return isinstance(handle, LocalFile) and handle.has_only_new_attributes(stored.stamp, stored.attributes)
 
 
-def _decode_index(stored: StoredIndex) -> FileIndex | None:
-    return decode_record(stored.index, FileIndex)
-
-
 def _encode_index(index: FileIndex | None) -> memoryview:
     return memoryview(b"" if index is None else encode_record(index))
 
@@ -107,7 +103,7 @@ def _encode_index(index: FileIndex | None) -> memoryview:
 def _list_hash_revisions(stored: StoredIndex) -> tuple[bytes, ...]:
     if not is_content_revision(stored.revision):
         return ()
-    if (index := _decode_index(stored)) is None or not index.external_files:
+    if (index := stored.file_index) is None or not index.external_files:
         return (stored.revision,)
     return stored.revision, compute_baskets_revision(stored.revision, index.checksums)
 
@@ -201,7 +197,7 @@ class FileSource:
 
     def _needs_comparison(self, depth: ScanDepth) -> bool:
         """Return whether a scan must read the file again, although `identity` has its stamp."""
-        handle, index = self.handle, _decode_index(self.identity)
+        handle, index = self.handle, self.identity.file_index
         if depth is ScanDepth.REPEATED_CONTENT:
             return True
         lacks_extents = bool(index and index.checksums and not index.extent_checksums)
@@ -263,7 +259,7 @@ class FileSource:
         is_current = stored is not None and self._is_current(stored, build_index is not None)
         if stored and is_current and (is_content_revision(stored.revision) or not needs_hash):
             has_boundaries = read_boundaries and stored.cluster_boundaries
-            if build_index is None or has_boundaries or _decode_index(stored):
+            if build_index is None or has_boundaries or stored.file_index:
                 return stored
         needs_hash |= bool(stored and is_current and is_content_revision(stored.revision))
         identity = self._read_identity(stored, is_current, build_index, read_boundaries, needs_hash)
@@ -287,7 +283,7 @@ class FileSource:
             return handle.read_ranges(self._check_ranges(ranges))
 
         identity = self._revalidate_identity(handle, stored, is_current)
-        is_hashed, index = is_content_revision(identity.revision), _decode_index(identity)
+        is_hashed, index = is_content_revision(identity.revision), identity.file_index
         needs_hash |= is_hashed
         if index is None and read_boundaries and not needs_hash and (boundaries := read_boundaries(read_ranges, size)):
             identity = replace(identity, cluster_boundaries=boundaries)
@@ -359,7 +355,7 @@ class FileSource:
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         if any(offset >= FILE_ADDRESS_SPAN for offset, _ in ranges):
-            return read_across_files(self.location, _decode_index(self.identity), self._read_own_ranges, ranges)
+            return read_across_files(self.location, self.identity.file_index, self._read_own_ranges, ranges)
         return self._read_own_ranges(ranges)
 
     def _read_own_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
@@ -370,7 +366,7 @@ class FileSource:
         return self.handle.read_ranges(ranges)
 
     def read_index(self) -> Buffer | None:
-        return self.identity.index if _decode_index(self.identity) else None
+        return self.identity.index if self.identity.file_index else None
 
     def read_blocks(self, block_ranges: Sequence[BlockRange]) -> list[Buffer]:
         """Return the concatenated blocks of each block range."""

@@ -162,6 +162,7 @@ def main() -> None:
     with suppress(LivehistError):  # XRootD is imported after the fork, since its client starts threads.
         get_backend("https://")
     gc.freeze()
+    gc.set_threshold(100_000)  # A read has several objects per range, and none of them is in a cycle.
     ForkServer(socket.socket(fileno=sys.stdin.fileno()), serve_connection, lambda _: b"").serve_requests()
 
 

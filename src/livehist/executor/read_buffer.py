@@ -50,7 +50,11 @@ class AwaitRead(Struct, frozen=True, array_like=True, tag=True):
     friend_index: int | None = None  # That of the read.
 
 
-BufferRequest = OpenBuffer | CloseBuffer | StartRead | AwaitRead
+class AbandonReads(Struct, frozen=True, array_like=True, tag=True):
+    """Drop the reads that nobody has awaited. The `ReadReply` has an error unless all have ended within a moment."""
+
+
+BufferRequest = OpenBuffer | CloseBuffer | StartRead | AwaitRead | AbandonReads
 
 
 class BufferChannel(Protocol):
@@ -58,7 +62,7 @@ class BufferChannel(Protocol):
 
     def send_request(self, request: CloseBuffer | StartRead) -> None: ...
 
-    def await_read(self, request: AwaitRead) -> None:
+    def await_read(self, request: AwaitRead | AbandonReads) -> None:
         """Raise `ReadError` if the read has failed."""
 
 
@@ -130,18 +134,22 @@ class ReadBuffer:
         return SharedRead(self, mapping, AwaitRead(region[0], friend_index), (region[1], positions), track_read)
 
     def wait_for_read(self, mapping: _Mapping, request: AwaitRead) -> bool:
-        """Return False if the buffer has been replaced."""
+        """Return False if the read has been abandoned."""
         if mapping.fork_count != get_fork_count():
             return False
         with self._lock:
-            if mapping is self._mapping:
+            if is_current := mapping is self._mapping and request.buffer_offset in mapping.unfinished_offsets:
                 self._finish_read(mapping, request)
-            return mapping is self._mapping
+            return is_current
 
     def finish_run(self) -> None:
-        """A read that nobody needs may hang, so its buffer is left to it."""
-        if self._mapping is not None and self._mapping.unfinished_offsets:
-            self.close()
+        """A read that nobody needs may hang. Its buffer is then left to it."""
+        if (mapping := self._mapping) is not None and mapping.unfinished_offsets:
+            try:
+                self._channel.await_read(AbandonReads())
+                mapping.unfinished_offsets.clear()
+            except ReadError:
+                self.close()
 
     def close(self) -> None:
         """Free the memory. The next read opens a new buffer."""

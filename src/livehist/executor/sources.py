@@ -18,13 +18,21 @@ from livehist.events.decoding.kernels import merge_ranges
 from livehist.events.index.block_ranges import BlockRequest, split_content, split_ranges
 from livehist.events.sources import FileSource, PendingRead, ReadCachedBlocks, Source, StartRangesRead
 from livehist.executor.protocol import FileLocation, FileRequest, ReadRemote, ReadReply, RunSpec, SealFile, SharedStatus
-from livehist.executor.read_buffer import AwaitRead, CloseBuffer, OpenBuffer, ReadBuffer, StartRead
+from livehist.executor.read_buffer import (
+    AbandonReads,
+    AwaitRead,
+    BufferRequest,
+    CloseBuffer,
+    OpenBuffer,
+    ReadBuffer,
+    StartRead,
+)
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
 
-_MAX_GAP_BYTES = 512  # Fewer bytes cost less than another element of a vector read.
+_MAX_GAP_BYTES = 2048  # Fewer bytes cost less than another element of a vector read.
 
 
 class _ReadTracker:
@@ -83,13 +91,13 @@ class ReadChannel:
         with self._acquire_channel():
             self._channel.send(request)
 
-    def await_read(self, request: AwaitRead) -> None:
+    def await_read(self, request: AwaitRead | AbandonReads) -> None:
         self._call_daemon(request)
 
     def call_daemon(self, request: FileRequest) -> list[Buffer]:
         return self._call_daemon(request)
 
-    def _call_daemon(self, request: FileRequest | AwaitRead) -> list[Buffer]:
+    def _call_daemon(self, request: FileRequest | BufferRequest) -> list[Buffer]:
         with self._acquire_channel():
             self._channel.send(request)
             reply, payload = self._channel.receive(ReadReply)

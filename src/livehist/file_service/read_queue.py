@@ -6,6 +6,8 @@ import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
 from livehist.errors import ReadError
 from livehist.file_service.remote import READ_TIMEOUT
 from livehist.model.codec import Buffer
@@ -14,10 +16,6 @@ THREAD_COUNT = 8
 MAX_BYTES_IN_FLIGHT = 512 << 20
 # Charged for a small read too, which bounds the number of reads that wait for a hung disk.
 MIN_RESERVED_BYTES = 1 << 20
-
-
-class _Content(bytearray):
-    """Unlike its base class, it supports weak references."""
 
 
 class ReadQueue:
@@ -41,9 +39,7 @@ class ReadQueue:
 
         def read_content() -> Buffer:
             try:
-                content = _Content()
-                for part in read():
-                    content += part
+                content = np.frombuffer(b"".join(read()), np.uint8)  # Unlike bytes, it supports weak references.
             except BaseException:
                 schedule_release(reserved_bytes)
                 raise
@@ -51,7 +47,7 @@ class ReadQueue:
             if held_bytes < reserved_bytes:
                 schedule_release(reserved_bytes - held_bytes)
             weakref.finalize(content, schedule_release, held_bytes)
-            return content
+            return content.data
 
         # A cancelled read must still run, since only then is its reservation released.
         return await asyncio.shield(loop.run_in_executor(self._threads, read_content))

@@ -22,7 +22,7 @@ from livehist.events.backends.retries import StorageOutageError
 from livehist.events.files import scan_file
 from livehist.events.identity import has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
-from livehist.events.index.store import IndexStore, decode_record, encode_record
+from livehist.events.index.store import IndexStore, encode_record
 from livehist.events.listing import join_location
 from livehist.events.sources import REGISTRATION_DEPTHS, BuildIndex
 from livehist.file_service.matching import match_patterns
@@ -58,7 +58,7 @@ def _reuse_stored_index(store: IndexStore, known_file: FileRecord | None) -> Bui
     stored = store.load()
 
     def get_index(_read_ranges: object, _size: int, fingerprint: bytes) -> FileIndex:
-        if stored is not None and (index := decode_record(stored.index, FileIndex)) is not None:
+        if stored is not None and (index := stored.file_index) is not None:
             return index
         if known_file is None:
             raise ReadError("it has changed, or its stored index is lost or outdated")

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.backends.credentials import allow_bearer_token
+from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.index.block_ranges import BlockRange, check_request_size, list_byte_ranges, pack_buffers
-from livehist.events.index.file_index import FileIndex
 from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
-from livehist.events.index.store import decode_record
+from livehist.events.index.store import keep_more_indexes
 from livehist.events.listing import join_location
 from livehist.events.sources import FileSource, is_local, open_source
 from livehist.file_service.index_mirror import load_stored_index
@@ -50,8 +50,16 @@ from livehist.transport.interface import Reply, Request
 
 URLS_PER_PROCESS = 64
 FILES_PER_PROCESS = 16
+MAX_LOADED_INDEX_BYTES = 128 << 20
 
 _NO_INDEX = b"".join(pack_buffers([b""]))
+
+
+def _read_ranges(ranges: list[tuple[int, int]], source: FileSource) -> list[Buffer]:
+    """A disk gets all small ranges at once. For large ones, the kernel's own readahead has cheaper pages."""
+    if isinstance(source.handle, LocalFile) and sum(size for _, size in ranges) < len(ranges) * MIN_DENSE_RANGE_BYTES:
+        source.handle.start_readahead(ranges)
+    return source.read_ranges(ranges)
 
 
 class FileService:
@@ -81,6 +89,7 @@ class FileService:
         self._read_queues = {name: ReadQueue() for name in self._roots}
 
     def start(self) -> None:
+        keep_more_indexes(MAX_LOADED_INDEX_BYTES)
         if not all(map(is_derived_root, self._roots)):
             self._scanners.start()
 
@@ -100,7 +109,7 @@ class FileService:
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
-                return await self._read_file(root, file, byte_count, lambda source: source.read_ranges(ranges))
+                return await self._read_file(root, file, byte_count, functools.partial(_read_ranges, ranges))
             case ReadBlocks(root, file):
                 block_ranges = decode(request.payload, list[BlockRange])
                 byte_count = check_request_size(list_byte_ranges(block_ranges))
@@ -201,9 +210,9 @@ class FileService:
         return [next(stored) if entry is None else entry for entry in cached]
 
     def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
-        if (index := decode_record(encoded := source.read_index() or b"", FileIndex)) is None:
+        if (index := source.identity.file_index) is None:
             return [_NO_INDEX]
-        return pack_buffers([encoded, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
+        return pack_buffers([source.identity.index, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
 
     async def _serve_index(self, root_name: str, file: FileRecord, prediction: ColumnPrediction) -> Reply:
         read = functools.partial(self._read_index, file=file, prediction=prediction)

@@ -79,7 +79,7 @@ def test_merged_extents_contain_every_range(alignment):
 @pytest.mark.parametrize("is_direct", [False, True])
 def test_path_is_read_once_and_without_python_loops(tmp_path, monkeypatch, write_file, is_direct):
     file = register_file(path := write_file(tmp_path / "a", COLUMNS))
-    monkeypatch.setattr(local_reads, "MIN_DIRECT_EXTENT_BYTES", 0)
+    monkeypatch.setattr(local_reads, "MIN_DENSE_RANGE_BYTES", 0)
     monkeypatch.setattr(local_reads.LocalRead, "_exceeds_page_cache", lambda *_: is_direct)
     with contextlib.closing(open_source(str(path), file, None)) as source:
         if write_file is not write_parquet:

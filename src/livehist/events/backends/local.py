@@ -9,6 +9,8 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
 from livehist.model.codec import Buffer
 
+MIN_DENSE_RANGE_BYTES = 128 << 10  # On average. Smaller ranges need the deep queue of `start_readahead`.
+
 
 def _encode_stamp(status: os.stat_result) -> bytes:
     # utime() can restore mtime but not ctime. st_dev is omitted: it differs between clients of a shared file system.
@@ -81,7 +83,7 @@ class LocalFile:
 
     def start_readahead(self, ranges: Sequence[ByteRange]) -> None:
         """Have the kernel read `ranges` in the background. Errors are left for the read that needs them."""
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(OSError, ValueError, OverflowError):
             descriptor = self._file.fileno()
             for offset, size in ranges:
                 os.posix_fadvise(descriptor, offset, size, os.POSIX_FADV_WILLNEED)

@@ -60,7 +60,8 @@ class FileCache:
         """Return the cached or stored index, if there is a valid one."""
         if (index := self._indexes.get(get_file_key(file))) is not None:
             return index
-        index = decode_record(encoded := source.read_index() or b"", FileIndex)
+        encoded = source.read_index() or b""
+        index = source.identity.file_index if isinstance(source, FileSource) else decode_record(encoded, FileIndex)
         if index is None or (index.fingerprint, index.tree) != (file.fingerprint, file.tree):
             return None
         if not isinstance(source, FileSource):  # A `FileSource` reads its index anyway, to check the file's identity.

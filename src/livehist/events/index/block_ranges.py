@@ -37,7 +37,7 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
             raise ValueError(
                 f"a block range has {len(self.rows)} bytes of rows and {len(self.checksums)} bytes of checksums"
             )
-        vars(self)["byte_count"] = sum(self.sizes)
+        vars(self)["byte_count"] = sum(memoryview(self.rows).cast("q")[1::3])
 
     if TYPE_CHECKING:
 

@@ -128,25 +128,25 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
         if start == stop:
             return []
         first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
-        table = self.block_table.cast("q")
-        stops = table[2::3]
+        stops = self.block_table.cast("q")[2::3]
         first = bisect.bisect_right(stops, start, first_row, stop_row)
         end = bisect.bisect_left(stops, stop, first, stop_row) + 1
         if end > stop_row:
             entry_count = stops[stop_row - 1] if first_row < stop_row else 0
             raise ValueError(f"it has {entry_count} entries, expected at least {stop}")
 
-        def get_start(row: int) -> int:
-            return stops[row - 1] if row > first_row else 0
-
-        split_rows = {first, end}
-        for row in (first, end - 1) if end - first > 1 else ():
-            if is_shared(get_start(row), stops[row], start, stop):
-                split_rows |= {row, row + 1}
-        checksums = self.checksums.cast("Q")
+        starts = {first: stops[first - 1] if first > first_row else 0}  # By the first row of each block range.
+        if end - first > 1:
+            if is_shared(starts[first], stops[first], start, stop):
+                starts[first + 1] = stops[first]
+            if is_shared(stops[end - 2], stops[end - 1], start, stop):
+                starts[end - 1] = stops[end - 2]
+        rows, checksums = self.block_table, self.checksums
         return [
-            BlockRange(stream, get_start(row), bytes(table[3 * row : 3 * end_row]), bytes(checksums[row:end_row]))
-            for row, end_row in itertools.pairwise(sorted(split_rows))
+            BlockRange(
+                stream, starts[row], bytes(rows[24 * row : 24 * end_row]), bytes(checksums[8 * row : 8 * end_row])
+            )
+            for row, end_row in itertools.pairwise([*starts, end])
         ]
 
     def sample_blocks(self, count: int) -> list[ByteRange]:

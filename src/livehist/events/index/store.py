@@ -1,6 +1,7 @@
 """Stored basket indexes. The store is a cache: no failure to read or write it is an error."""
 
 import contextlib
+import functools
 import logging
 import os
 import struct
@@ -11,10 +12,13 @@ import msgspec
 import xxhash
 
 from livehist.events.cache.lru_cache import LruCache
+from livehist.events.index.file_index import FileIndex
 from livehist.model.codec import Buffer
 
 INDEX_FORMAT_VERSION = 1
 MAX_UNSTORED_BYTES = 64 << 20
+MAX_LOADED_BYTES = 32 << 20
+MIN_LOADED_BYTES = 128 << 10  # A smaller index is read again in about the time that opening its file takes.
 
 _MAGIC = b"LHIX"
 _HEADER = struct.Struct("<4sIQ")  # magic, format version, checksum of the MessagePack body
@@ -23,7 +27,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
-class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
+class StoredIndex(msgspec.Struct, frozen=True, array_like=True, dict=True):
     """What is known about one location as of `stamp`. `index` is an encoded `FileIndex`, or empty.
 
     `revision` is a content revision once the file has been hashed, and only then does `index` have checksums.
@@ -39,9 +43,20 @@ class StoredIndex(msgspec.Struct, frozen=True, array_like=True):
     cluster_boundaries: tuple[int, ...] = ()
     attributes: tuple[int, ...] = ()  # See `LocalFile`.
 
+    @functools.cached_property
+    def file_index(self) -> FileIndex | None:
+        return decode_record(self.index, FileIndex)
+
 
 # Indexes that have no index directory, or an unwritable one.
 _unstored_indexes: LruCache[StoredIndex] = LruCache(MAX_UNSTORED_BYTES)
+_loaded_indexes: LruCache[StoredIndex] = LruCache(MAX_LOADED_BYTES)  # By the path and stamp of their file.
+
+
+def keep_more_indexes(capacity_bytes: int) -> None:
+    """For a process that alternates between the files of many readers."""
+    global _loaded_indexes
+    _loaded_indexes = LruCache(capacity_bytes)
 
 
 def _build_header(body: Buffer) -> bytes:
@@ -89,7 +104,11 @@ class IndexStore:
         stored = _unstored_indexes.get(self._key)
         if stored is None and self._path is not None:
             with contextlib.suppress(OSError), open(self._path, "rb", buffering=0) as file:
-                stored = decode_record(file.read(), StoredIndex)
+                status = os.fstat(file.fileno())
+                key = self._path, status.st_ino, status.st_size, status.st_ctime_ns
+                stored = _loaded_indexes.get(key) or decode_record(file.read(), StoredIndex)
+                if stored is not None and status.st_size >= MIN_LOADED_BYTES:
+                    _loaded_indexes.put(key, stored, status.st_size)
         return stored
 
     def delete(self) -> None:

@@ -9,11 +9,20 @@ from typing import NamedTuple
 
 from livehist.errors import LivehistError, ProtocolError, ReadError
 from livehist.executor.protocol import ReadRemote, ReadReply
-from livehist.executor.read_buffer import BUFFER_BYTES, MAX_READ_COUNT, AwaitRead, BufferRequest, OpenBuffer, StartRead
+from livehist.executor.read_buffer import (
+    BUFFER_BYTES,
+    MAX_READ_COUNT,
+    AbandonReads,
+    AwaitRead,
+    BufferRequest,
+    OpenBuffer,
+    StartRead,
+)
 from livehist.system.channel import AsyncChannel
 from livehist.system.linux import create_sealed_memory_file
 
 MAX_CONCURRENT_READ_COUNT = 4  # Per executor. More would delay the one that it needs first.
+ABANDONMENT_TIMEOUT = 0.1  # A new buffer costs more than that in page faults.
 
 
 class Destination(NamedTuple):
@@ -46,6 +55,10 @@ class SharedReads:
             if request.buffer_offset not in self._task_by_offset:
                 raise ProtocolError(f"no read has the buffer_offset {request.buffer_offset}")
             await channel.send(await self._task_by_offset.pop(request.buffer_offset))
+        elif isinstance(request, AbandonReads):
+            tasks, self._task_by_offset = self._task_by_offset, {}
+            is_running = bool(tasks) and (await asyncio.wait(tasks.values(), timeout=ABANDONMENT_TIMEOUT))[1]
+            await channel.send(ReadReply("a read is still running" if is_running else None))
         else:
             self._drop_buffer()
             if isinstance(request, OpenBuffer):
@@ -63,7 +76,7 @@ class SharedReads:
         self._file, self._limit, self._task_by_offset = None, asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT), {}
 
     def _start_read(self, request: StartRead, read: Callable[[ReadRemote], Awaitable[object]]) -> None:
-        file, limit, offset = self._file, self._limit, request.buffer_offset
+        file, limit, tasks, offset = self._file, self._limit, self._task_by_offset, request.buffer_offset
         is_excessive = max(len(self._running_tasks), len(self._task_by_offset)) >= 4 * MAX_READ_COUNT
         if file is None or is_excessive or not 0 <= offset < BUFFER_BYTES or len(request.extents) % 16:
             raise ProtocolError(f"the read at buffer_offset {offset} is invalid")
@@ -71,8 +84,8 @@ class SharedReads:
         async def read_extents() -> ReadReply:
             async with limit:
                 try:
-                    if file is not self._file:
-                        raise ReadError("the buffer is closed")
+                    if tasks is not self._task_by_offset:
+                        raise ReadError("the read has been abandoned")
                     await read(
                         ReadIntoBuffer(
                             request.position,
