@@ -35,6 +35,14 @@ One core of a loaded machine, with 1,000 synthetic workers that had reported for
 
 1,000 queries that had each reached all 1,000 workers would need 440 MB. The leader defers a user's jobs beyond their share, and a deferred job has no records.
 
+End to end, the cost is below the noise. `benchmarks.pull_latency` ran ten queries on one site of 100 simulated workers with five slots, on three
+cores of a loaded machine, alternately before and after the change:
+
+| Commit | Sub-master's CPU, % | Leader's CPU, % | Median pull, ms |
+| --- | --- | --- | --- |
+| 9c69fada, before | 46, 44, 41 | 14, 14, 13 | 5.5, 4.9, 4.1 |
+| be75016d, after | 38, 42, 47 | 12, 14, 16 | 2.6, 3.5, 6.6 |
+
 ## A mistake
 
 The first version recognized a restarted worker by counters that had decreased. The kernel's idle and I/O wait times can decrease by themselves,
