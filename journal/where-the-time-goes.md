@@ -77,3 +77,33 @@ Each worker wrote 14 MB/s, and its daemon took 15% of the core.
    memory, and all workers share one disk. Twelve workers are the fewest that give six sites a neighbor each.
 2. Does open traffic from 45 default processes complete on 60 workers, and what do its queries wait for? Those processes and workers do not fit on one
    machine's cores together.
+
+The second question is asked twice: once early enough to act on the answer, and once for the final code.
+
+## e8b47a4e: full size on twelve workers
+
+Chunks are now divided by their bytes, and executors read ahead into their own memory. The cluster had the same form as above: twelve one-core workers, 400 files,
+804 GB. The machines were others, and slower: the bare loop ran at 364 to 438 MB/s per core for a quarter, and at 302 to 434 for all bytes, about 400 on average against 530.
+From the page cache it reached 338 to 476, so the processor is the limit, not the disk. Compare ratios between the two commits, not seconds.
+All figures are from `benchmarks.full_size` and the product's timeline. Every view was checked and right.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Disks delivered, of the query's bytes | Cause of the last workers |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes | 216 | 170; 1.27 | 205, 215.6, 215.7 | 81, 7, 0, 4, 1, 7% | 749 of 817 GB | Two needed more CPU time per event. A third had waited 38 s for chunks. |
+| A quarter, the cluster's first query | 54.1 | 41.6; 1.30 | 48.3, 53.0, 53.3 | 75, 11, 0, 4, 1, 8% | 169 of 205 GB | More CPU time per event |
+| A quarter, with profilers on two workers | 55.1 | 41.6; 1.32 | 51.6, 52.3, 54.5 | 74, 14, 0, 4, 1, 7% | 140 of 205 GB | More events |
+| A quarter, from a new process | 58.9 | 41.6; 1.41 | 55.2, 56.5, 58.2 | 70, 15, 0, 5, 2, 8% | 165 of 205 GB | More CPU time per event |
+| A quarter, from disks of 150 MiB/s | 95.9 | 77, for the bytes delivered; 1.24 | 92.1, 94.5, 95.2 | 44, 9, 37, 5, 1, 3% | 146 of 205 GB | More events; their disks |
+| A quarter, with one disk of 20 MiB/s | 60.9 | 45, for eleven workers; 1.35 | 57.9, 59.3, 60.1 | 67, 15, 6, 5, 2, 6% | 153 of 205 GB | More events, which they took over |
+
+The ratios had been 6.4 for all bytes, 2.3 for a quarter and 1.35 with slow disks. Views were at most 3.8 s apart, and the result followed the last chunk within 0.8 s.
+The first view took 2.5 to 3.3 s, but 7.9 s in the first query, although the leader had committed it at 2.6 s. That delay was not traced; its length fits the compilation of the output kernels on the client's new machine.
+Registration took 124 s.
+
+- **Python per branch and call is the largest cost beyond the loop.** In `perf` samples of one worker that read all bytes, zstd had 47%, the interpreter 25%, numpy 7%, the kernel 7%,
+  copies 4% and checksums 3%.
+- **All waiting is in the last fifth.** In the third run of a quarter, no worker was idle until 45 s, and five were idle ten seconds later. No byte came from another
+  node, and the second replicas did not even out speeds that differ by only 10 to 15%. This commit precedes the choice of replicas by finish times.
+- **A slow disk is idle for a fifth of the time,** since the query took 96 s for 77 s of transfers.
+
+The benchmark flatters merging. All files have the same events, so only about a quarter of the histogram's bins are filled, and 1.7 GB of batches took 260 MB on the workers' networks.
