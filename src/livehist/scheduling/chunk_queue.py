@@ -4,7 +4,7 @@ import functools
 import itertools
 import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
@@ -30,7 +30,9 @@ class Packet:
     is_ready: bool = True
 
     def compute_cost(self, chunk: Chunk) -> float:
-        return compute_weight([chunk]) * self.assignment.cost_factors.get(chunk.file.name, 1.0)
+        return (chunk.stop - chunk.start + constants.CHUNK_OVERHEAD_EVENTS) * self.assignment.cost_factors.get(
+            chunk.file.name, 1.0
+        )
 
 
 @dataclass(slots=True, eq=False)
@@ -39,6 +41,7 @@ class Run:
 
     It last got its slot at `selected_at`, when the highest priority among the other jobs was `rival_priority`.
     It `is_stalled` while another node's answer to its read is late.
+    `set_chunks` derives `indexes`, `weight` and `cost`.
     """
 
     id: int
@@ -46,7 +49,7 @@ class Run:
     packet: Packet
     chunks: list[Chunk]
     started_at: float
-    active_seconds: float = 0.0  # Without suspensions.
+    earlier_seconds: float = 0.0  # Its slot time before the last suspension.
     cpu_seconds: float = 0.0
     progress_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` last grew.
     selected_at: float = 0.0
@@ -54,10 +57,20 @@ class Run:
     is_suspended: bool = False
     is_truncated: bool = False
     is_stalled: bool = False
+    indexes: BitMap = field(init=False)
+    weight: int = field(init=False)
+    cost: float = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.set_chunks(self.chunks)
+
+    def set_chunks(self, chunks: list[Chunk]) -> None:
+        self.chunks, self.indexes = chunks, BitMap([chunk.index for chunk in chunks])
+        self.weight, self.cost = compute_weight(chunks), sum(map(self.packet.compute_cost, chunks))
 
     @property
-    def indexes(self) -> BitMap:
-        return BitMap([chunk.index for chunk in self.chunks])
+    def active_seconds(self) -> float:
+        return self.earlier_seconds + (0.0 if self.is_suspended else self.queue.charged_at - self.selected_at)
 
     @property
     def has_stopped_computing(self) -> bool:
@@ -70,7 +83,7 @@ class Run:
         self.cpu_seconds = cpu_seconds
 
     def estimate_seconds(self) -> float:
-        return sum(map(self.packet.compute_cost, self.chunks)) * self.queue.estimator.estimate.seconds_per_weight
+        return self.cost * self.queue.estimator.estimate.seconds_per_weight
 
     def estimate_remaining_seconds(self) -> float:
         """Chunk times have a heavy tail: the longer a run has exceeded its estimate, the more time it still needs."""
@@ -80,10 +93,11 @@ class Run:
 
     def is_overdue(self, now: float) -> bool:
         """Return whether a healthy worker would be much faster. A duplicate would need the same CPU time."""
-        estimator = self.queue.estimator
+        if now - self.started_at <= constants.GRACE_SECONDS:
+            return False
+        estimator, weight = self.queue.estimator, self.weight
         reference = estimator.reference
         cpu_seconds = self.cpu_seconds * reference.seconds_per_weight / estimator.estimate.seconds_per_weight
-        weight = compute_weight(self.chunks)
         expected_seconds = max(cpu_seconds, weight * reference.seconds_per_weight)
         if self.packet.assignment.servers:  # It would also wait for the source, behind the other readers.
             expected_seconds += constants.MAX_READERS_PER_STALLED_SLOT * weight * reference.transfer_seconds_per_weight
@@ -103,6 +117,8 @@ class ChunkQueue:
         self.packets: list[Packet] = []
         self.queued = BitMap()
         self.runs: list[Run] = []
+        self.active_run_count = 0  # The others are suspended.
+        self.charged_at = 0.0  # Slot time is accounted for until then.
         self.waits_for_reads = False
         self.preparing_since: float | None = None  # No run starts while the job's environment is being prepared.
         self._queued_cost = 0.0
@@ -115,7 +131,7 @@ class ChunkQueue:
     def is_runnable(self) -> bool:
         """Whether the job could use one more slot now."""
         has_bytes = any(packet.is_ready for packet in self.packets)
-        return (has_bytes and self.preparing_since is None) or any(run.is_suspended for run in self.runs)
+        return (has_bytes and self.preparing_since is None) or self.active_run_count < len(self.runs)
 
     @property
     def is_stalled(self) -> bool:
@@ -128,6 +144,11 @@ class ChunkQueue:
         if self.preparing_since is not None:
             return WaitReason.STARTUP
         return WaitReason.ORDER if self.is_runnable else WaitReason.BYTES
+
+    def list_late_runs(self) -> list[Run]:
+        """Return the active runs that have taken longer than a healthy worker would."""
+        rate = self.estimator.reference.seconds_per_weight
+        return [run for run in self.runs if run.active_seconds > run.weight * rate and not run.is_suspended]
 
     def compute_working_chunks(self) -> BitMap:
         return BitMap().union(self.queued, *(run.indexes for run in self.runs))
@@ -158,7 +179,7 @@ class ChunkQueue:
         run = Run(run_id, self, packet, [packet.chunks.popleft() for _ in range(count)], now)
         self.runs.append(run)
         self.queued -= run.indexes
-        self._queued_cost -= sum(map(packet.compute_cost, run.chunks))
+        self._queued_cost -= run.cost
         self._remove_empty_packets()
         return run
 
@@ -167,14 +188,14 @@ class ChunkQueue:
         if run.packet not in self.packets:
             self.packets.insert(0, run.packet)
         self._prepend_chunks(run.packet, [chunk for chunk in run.chunks if chunk.index in indexes])
-        run.chunks = [chunk for chunk in run.chunks if chunk.index not in indexes]
+        run.set_chunks([chunk for chunk in run.chunks if chunk.index not in indexes])
 
     def divide_chunk(self, run: Run, index: int, depth: int, unstarted: BitMap) -> None:
         """Move the subchunks of the chunk `index` from `run` to the head of the queue, followed by `unstarted`."""
         self.return_chunks(run, unstarted)
         subchunks = next(chunk for chunk in run.chunks if chunk.index == index).list_subchunks(depth)
         working = self.compute_working_chunks()
-        run.chunks = [chunk for chunk in run.chunks if chunk.index != index] + subchunks
+        run.set_chunks([chunk for chunk in run.chunks if chunk.index != index] + subchunks)
         self.return_chunks(run, BitMap(chunk.index for chunk in subchunks) - working)
 
     def record_result(self, run: Run, partial: Partial, events: JobEvents) -> None:
@@ -229,6 +250,8 @@ class ChunkQueue:
             if rate > 2 * packet.sorted_rate:
                 chunks = sorted(packet.chunks, key=functools.partial(rank_chunk, packet), reverse=True)
                 packet.chunks, packet.sorted_rate = deque(chunks), rate
+        if len(self.packets) == 1:
+            return self.packets[0]
         return max(
             self.packets,
             key=lambda item: (item.is_ready, rank_chunk(item, item.chunks[0]), bool(item.assignment.servers)),

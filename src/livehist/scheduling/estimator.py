@@ -50,7 +50,10 @@ class Estimator:
     @property
     def reference(self) -> Estimate:
         """The estimate for a healthy node. It differs from `estimate` if this whole node is slow."""
-        return min(self.estimate, self.prior, key=lambda item: (not item.is_measured, item.seconds_per_weight))
+        estimate, prior = self.estimate, self.prior
+        if estimate.is_measured != prior.is_measured:
+            return estimate if estimate.is_measured else prior
+        return estimate if estimate.seconds_per_weight <= prior.seconds_per_weight else prior
 
     @property
     def mean_seconds_per_weight(self) -> float:

@@ -13,6 +13,8 @@ from livehist.model.job_directives import Assignment
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
 
+PREEMPTION_CHECK_SECONDS_PER_SLOT = 2e-4  # The interval between scans of all runs, unless a packet has arrived.
+
 
 @dataclass
 class _RunCommand:
@@ -72,6 +74,7 @@ class SlotScheduler:
         self._random = Random(name)
         self._run_ids = itertools.count(1)
         self._charged_at = 0.0
+        self._preemption_check_at = 0.0
         self._preparing_queues: list[ChunkQueue] = []
         self._commands: list[SlotCommand] = []
 
@@ -88,6 +91,7 @@ class SlotScheduler:
             if queue.spec.code.requirements and queue.preparing_since is None:
                 self._start_preparation(queue, now)
         self._prefetch_chunks(queue, queue.add_packet(assignment))
+        self._preemption_check_at = now
 
     def set_priorities(self, priority_by_job_id: Mapping[str, float]) -> None:
         for queue in self._queues:
@@ -114,21 +118,22 @@ class SlotScheduler:
     def remove_run(self, run: Run) -> None:
         run.queue.runs.remove(run)
         if not run.is_suspended:
-            self.active_runs.remove(run)
+            self._release_slot(run)
         self._remove_if_empty(run.queue)
 
     def charge_queues(self, now: float) -> None:
         """Account for the time since the last call."""
         seconds, self._charged_at = now - self._charged_at, now
-        run_counts = Counter(run.queue for run in self.active_runs)
-        for run in self.active_runs:
-            run.active_seconds += seconds
-        for queue in self._queues if seconds else ():
-            if queue in run_counts:
-                queue.debt_seconds += seconds * run_counts[queue]
-                queue.events.active_seconds += seconds * run_counts[queue]
-            else:
+        for queue in self._queues:
+            queue.charged_at = now
+            if queue.active_run_count:
+                queue.debt_seconds += seconds * queue.active_run_count
+                queue.events.active_seconds += seconds * queue.active_run_count
+            elif seconds:
                 queue.events.add_waiting(queue.find_wait_reason(), seconds)
+
+    def list_late_runs(self) -> list[Run]:
+        return [run for queue in self._queues for run in queue.list_late_runs()]
 
     def tick(self, now: float) -> None:
         """Truncate each late run, so that its finished chunks are reported and its unstarted ones can move."""
@@ -143,6 +148,8 @@ class SlotScheduler:
         if has_lease:
             while self._fill_slot(now):
                 pass
+            if now >= self._preemption_check_at:
+                self._preemption_check_at = now + PREEMPTION_CHECK_SECONDS_PER_SLOT * (self._slot_count - 1)
             for queue in self._queues:  # An idle slot starts the executor while the bytes arrive.
                 while self.has_free_slot and queue.queued and queue.preparing_since is None:
                     self._activate_run(queue, 0.0, now)
@@ -159,25 +166,30 @@ class SlotScheduler:
 
     def _fill_slot(self, now: float) -> bool:
         """Give a slot to the first runnable job, if one is free or can be preempted. Return whether it got one."""
-        max_priority = _find_max_priority(self._queues)
-        if not (self.has_free_slot or any(_is_preemptible(run, max_priority, now) for run in self.active_runs)):
+        if not (self.has_free_slot or self._may_preempt(now)):
             return False
-        run_counts_by_user = Counter(run.queue.spec.user for queue in self._queues for run in queue.runs)
+        run_counts_by_user = Counter[str]()
+        for queue in self._queues:
+            run_counts_by_user[queue.spec.user] += len(queue.runs)
         users = {user for user, count in run_counts_by_user.items() if count >= self._slot_count}
         queues = [queue for queue in self._queues if queue.is_runnable]
         if not (queues := [queue for queue in queues if not (queue.spec.user in users and self._is_blocked(queue))]):
             return False
-        run_counts = Counter(run.queue for run in self.active_runs)
 
         def rank_queue(queue: ChunkQueue) -> tuple[bool, float]:
-            return queue.is_stalled, (queue.debt_seconds + run_counts[queue] * constants.RUN_SECONDS) / queue.priority
+            return queue.is_stalled, (
+                queue.debt_seconds + queue.active_run_count * constants.RUN_SECONDS
+            ) / queue.priority
 
         first, max_priority = min(queues, key=rank_queue), _find_max_priority(queues)
         rivals = [queue for queue in queues if queue is not first]
         if not self.has_free_slot:
-            runs = [run for run in self.active_runs if _is_preemptible(run, max_priority, now)]
-            last = max(reversed(runs), key=lambda run: rank_queue(run.queue), default=None)
-            if last is None or first.is_stalled or rank_queue(last.queue) <= rank_queue(first):
+            rank = rank_queue(first)
+            ranks = {queue: rank_queue(queue) for queue in self._queues if rank_queue(queue) > rank}
+            runs = [run for run in self.active_runs if run.queue in ranks and _is_preemptible(run, max_priority, now)]
+            if (
+                last := max(reversed(runs), key=lambda run: ranks[run.queue], default=None)
+            ) is None or first.is_stalled:
                 return False
             self._suspend_run(last)
             rivals.append(last.queue)
@@ -189,6 +201,12 @@ class SlotScheduler:
         self._activate_run(first, _find_max_priority(rivals), now)
         return True
 
+    def _may_preempt(self, now: float) -> bool:
+        if len(self._queues) == 1 or now < self._preemption_check_at:
+            return False
+        max_priority = _find_max_priority(self._queues)
+        return any(_is_preemptible(run, max_priority, now) for run in self.active_runs)
+
     def _is_blocked(self, queue: ChunkQueue) -> bool:
         """Return whether the user's jobs of similar or higher priority have a run for every slot.
 
@@ -199,18 +217,23 @@ class SlotScheduler:
         return not queue.runs and sum(runs) >= self._slot_count
 
     def _suspend_run(self, run: Run) -> None:
-        run.is_suspended = True
-        self.active_runs.remove(run)
+        run.earlier_seconds, run.is_suspended = run.active_seconds, True
+        self._release_slot(run)
         self._commands.append(SuspendRun(run))
 
+    def _release_slot(self, run: Run) -> None:
+        self.active_runs.remove(run)
+        run.queue.active_run_count -= 1
+
     def _activate_run(self, queue: ChunkQueue, rival_priority: float, now: float) -> None:
-        if run := next((run for run in queue.runs if run.is_suspended), None):
-            self._commands.append(ResumeRun(run))
+        if queue.active_run_count < len(queue.runs):
+            self._commands.append(ResumeRun(run := next(run for run in queue.runs if run.is_suspended)))
         else:
             self._commands.append(StartRun(run := queue.cut_run(next(self._run_ids), self._slot_count, now)))
             self._prefetch_chunks(queue, run.packet)
         run.is_suspended, run.selected_at, run.rival_priority = False, now, rival_priority
         self.active_runs.append(run)
+        queue.active_run_count += 1
 
     def _prefetch_chunks(self, queue: ChunkQueue, packet: Packet) -> None:
         """Prefetch the chunks with which the next runs begin. A run prefetches its later chunks itself."""

@@ -1,6 +1,6 @@
 """The state machine for a worker's outputs, from the end of a packet until the sub-master has them."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 from pyroaring import BitMap
@@ -9,7 +9,6 @@ from livehist.control.commands import Merge
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
-from livehist.merging.handles import PartialHandle
 from livehist.model.codec import Buffer
 from livehist.model.job_directives import Contribution, JobDirective
 from livehist.model.job_events import JobEvents
@@ -54,6 +53,7 @@ class _JobOutputs:
 
     def __init__(self, job_id: str) -> None:
         self.unclaimed: list[Partial] = []
+        self.unclaimed_coverage = BitMap()
         self.buffer = MergeBuffer[Partial](job_id)
         self.deliveries: list[Merge[Partial]] = []
         self.frozen: FrozenPartial | None = None
@@ -64,20 +64,25 @@ class _JobOutputs:
         return [self.buffer, self.frozen.buffer] if self.frozen else [self.buffer]
 
     def compute_coverage(self) -> BitMap:
-        items: list[PartialHandle | MergeBuffer[Partial]] = [*self.list_buffers(), *self.unclaimed, *self.deliveries]
-        return BitMap().union(*(item.coverage for item in items))
+        items: list[Merge[Partial] | MergeBuffer[Partial]] = [*self.list_buffers(), *self.deliveries]
+        return self.unclaimed_coverage.union(*(item.coverage for item in items))
 
     def confirm_claims(self, chunks: BitMap) -> None:
         """Move the packets within `chunks` to the buffer."""
-        for partial in [partial for partial in self.unclaimed if partial.coverage.issubset(chunks)]:
-            self.unclaimed.remove(partial)
+        for partial in self._take_unclaimed(chunks.issuperset):
             self.buffer.add_partial(partial)
 
     def discard_overlapping(self, chunks: BitMap) -> BitMap:
         """Drop every partial in `unclaimed` and `buffer` that overlaps `chunks`, and return their coverage."""
-        discarded = [partial.coverage for partial in self.unclaimed if partial.coverage.intersect(chunks)]
-        self.unclaimed = [partial for partial in self.unclaimed if not partial.coverage.intersect(chunks)]
+        discarded = [partial.coverage for partial in self._take_unclaimed(chunks.intersect)]
         return self.buffer.discard_overlapping(chunks).union(*discarded)
+
+    def _take_unclaimed(self, matches: Callable[[BitMap], bool]) -> list[Partial]:
+        taken = [partial for partial in self.unclaimed if matches(partial.coverage)]
+        self.unclaimed = [partial for partial in self.unclaimed if not matches(partial.coverage)]
+        for partial in taken:
+            self.unclaimed_coverage -= partial.coverage
+        return taken
 
     def set_contribution(self, contribution: Contribution | None) -> None:
         """Return the partial of an aborted round to the buffer, and freeze that of a new round.
@@ -148,6 +153,7 @@ class OutputMachine:
         if partial.coverage.intersect(job.compute_coverage()):
             return False
         job.unclaimed.append(partial)
+        job.unclaimed_coverage |= partial.coverage
         return True
 
     def has_chunks(self) -> bool:

@@ -172,7 +172,8 @@ class WorkerServer:
         for run in self._run_tasks:
             if run.packet.assignment.servers:  # Other reads end only at `chunk_timeout`, which a suspension stops.
                 run.is_stalled = self._executors.measure_read_wait(run.id) > TICK_SECONDS
-            if run.active_seconds > TICK_SECONDS and not run.is_suspended:
+        for run in self._machine.slots.list_late_runs():
+            if run.active_seconds > TICK_SECONDS:
                 run.record_cpu_seconds(self._executors.measure_cpu_seconds(run.id))
         self._machine.set_disk_hung(self._is_disk_hung())
         self._machine.tick(now, is_stalled=now - self._ticked_at > MAX_TICK_GAP_SECONDS)
