@@ -1,9 +1,8 @@
 """Confines an unexpected exception to the job whose data or state caused it."""
 
-import contextlib
 import logging
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from livehist.errors import InvalidRequestError, OutputError
 from livehist.model.queries import ChunkFailure, FailureKind
@@ -27,9 +26,18 @@ def build_job_failure(job_id: str, error: Exception) -> ChunkFailure:
     return ChunkFailure(0, FailureKind.USER, describe_job_error(job_id, error))
 
 
-@contextlib.contextmanager
-def isolate_job_errors(job_id: str, fail_job: Callable[[str, Exception], None]) -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:
-        fail_job(job_id, error)
+class isolate_job_errors:
+    """A context manager that passes an exception to `fail_job`. A generator would cost more than most of its bodies."""
+
+    __slots__ = ("_fail_job", "_job_id")
+
+    def __init__(self, job_id: str, fail_job: Callable[[str, Exception], None]) -> None:
+        self._job_id, self._fail_job = job_id, fail_job
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _: object, error: BaseException | None, __: object) -> bool:
+        if isinstance(error, Exception):
+            self._fail_job(self._job_id, error)
+        return isinstance(error, Exception)

@@ -3,6 +3,7 @@
 import itertools
 import math
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
@@ -30,6 +31,9 @@ MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chun
 MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, which does not count against children.
 MIN_REPORT_INTERVAL_SECONDS = 0.2  # These two limit only reports of mere progress.
 MAX_REPORTS_PER_SECOND = 250  # From all children.
+ROUND_TRIP_SAMPLE_COUNT = 8
+MAX_PRIORITIES_PER_SECOND = 2000  # To one child that holds more than the next number of jobs.
+MAX_REPEATED_PRIORITIES = 50
 
 
 class ScheduledJob(Protocol):
@@ -50,6 +54,7 @@ class Child:
     directive in `reconcile_sequences`, even if its report is unchanged. `ended_job_ids` have ended since its last
     directive. Its report may not list them yet, but a renewed lease must not start their chunks.
     It has owed an acknowledgement of directive `awaited_sequence`, or of a later one, since `awaited_since`.
+    `round_trip_seconds` is the usual length of that wait.
     """
 
     name: str
@@ -66,6 +71,8 @@ class Child:
     reconcile_sequences: dict[str, int] = field(default_factory=dict)
     awaited_sequence: int = 0
     awaited_since: float = math.inf
+    round_trip_seconds: float = MIN_REPORT_INTERVAL_SECONDS
+    priorities_due_at: float = -math.inf
     budget: DirectiveBudget = field(default_factory=DirectiveBudget)
 
     @property
@@ -116,7 +123,8 @@ class Parent(ABC, Generic[J]):
         changed_job_ids = _complete_report(report, child.report)
         child.report, child.last_received_at, child.acknowledged_sequence = report, now, report.acknowledged_sequence
         child.budget.acknowledge_directive(report.acknowledged_sequence)
-        if report.acknowledged_sequence >= child.awaited_sequence:
+        if report.acknowledged_sequence >= child.awaited_sequence and child.awaited_since < math.inf:
+            child.round_trip_seconds += (now - child.awaited_since - child.round_trip_seconds) / ROUND_TRIP_SAMPLE_COUNT
             child.awaited_since = math.inf
         if report.is_snapshot:
             child.base_sequence = 0
@@ -168,10 +176,10 @@ class Parent(ABC, Generic[J]):
             if child.awaited_since == math.inf:
                 child.awaited_sequence, child.awaited_since = self._sequence, now
             directive.job_directives = self._take_job_directives(child)
-            directive.priorities = {job_id: self.jobs[job_id].priority for job_id in child.job_ids}
-            job_ids = {*child.report.job_reports, *child.report.executor_job_ids, *child.ended_job_ids}
+            directive.priorities = self._select_priorities(child, directive, now)
+            ended_job_ids = child.ended_job_ids.union(child.report.job_reports.keys() - self.jobs.keys())
+            directive.ended_job_ids = sorted(ended_job_ids.union(child.report.executor_job_ids).difference(self.jobs))
             child.ended_job_ids.clear()
-            directive.ended_job_ids = sorted(job_ids.difference(self.jobs))
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
             commands.append(Send(child.report.address, directive))
         if commands:
@@ -265,6 +273,14 @@ class Parent(ABC, Generic[J]):
             job_directives[job_id] = JobDirective()
             self._mark_dirty(name, job_id)
         return job_directives[job_id]
+
+    def _select_priorities(self, child: Child, directive: Directive, now: float) -> dict[str, float]:
+        job_ids: Iterable[str] = child.job_ids
+        if len(child.job_ids) > MAX_REPEATED_PRIORITIES and now < child.priorities_due_at:
+            job_ids = filter(child.job_ids.__contains__, directive.job_directives)
+        else:
+            child.priorities_due_at = now + len(child.job_ids) / MAX_PRIORITIES_PER_SECOND
+        return {job_id: self.jobs[job_id].priority for job_id in job_ids}
 
     def _take_job_directives(self, child: Child) -> dict[str, JobDirective]:
         job_directives = self._job_directives.pop(child.name, {})

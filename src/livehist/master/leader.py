@@ -60,6 +60,8 @@ from livehist.timeline.machines import MachineTable
 from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
+MAX_TICK_SECONDS = 0.2  # A tick visits every job, so ticks are rarer among many.
+MAX_TICKED_JOBS_PER_SECOND = 3000
 MAX_EXPIRY_INTERVAL_SECONDS = 60.0
 QUOTA_CHECK_INTERVAL_SECONDS = 1.0
 UNLOAD_INTERVAL_SECONDS = 5.0
@@ -134,6 +136,7 @@ class Leader:
             self._machine_table,
             ChunkAccess(self._table, network, self._machine.children),
         )
+        self._next_tick_at = -math.inf
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
 
     @property
@@ -279,6 +282,9 @@ class Leader:
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()
+        if now < self._next_tick_at:
+            return
+        self._next_tick_at = now + min(len(machine.jobs) / MAX_TICKED_JOBS_PER_SECOND, MAX_TICK_SECONDS) - TICK_SECONDS
         for job_id, schedule in machine.flush_schedules.items():
             schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
             schedule.needs_large_samples = self._get_committer(job_id).needs_batches(now)

@@ -28,15 +28,14 @@ from livehist.model.members import Member
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
-from livehist.scheduling.grants import concentrate_grant, select_grant
+from livehist.scheduling.grants import GrantSizer, count_grant_chunks, select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
+from livehist.scheduling.root_rotation import RootRotation, is_crowded
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_ATTACH_SECONDS = 4.0
-MAX_CHUNKS_PER_DIRECTIVE = 1000  # Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
-MIN_GRANT_LIMIT = 150  # Chunks per job and directive.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 MIN_LOG_TIMEOUT_SECONDS = 60.0  # Ending the query discards the outputs that wait for space.
 
@@ -87,6 +86,8 @@ class MasterMachine(Parent[ClusterJob]):
         self._unattached_sites = set(site_names)  # Those that have not reported in this term.
         self._started_at = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
+        self._grants = GrantSizer()
+        self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
         self._queues = JobQueues()
         self._sampled_times: defaultdict[str, float] = defaultdict(float)
         self._history = CostHistory()
@@ -169,6 +170,7 @@ class MasterMachine(Parent[ClusterJob]):
             self._sites_without_report.clear()
         self._start_due_jobs(now)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
+        self._grants.update_shares(self.children, self.jobs, now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         silent_sites = {name for name, site in self.children.items() if not site.is_responsive(now)}
@@ -325,19 +327,37 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _grant_chunks(self, job: ClusterJob, now: float) -> None:
         """A site gets its next grant once it has acknowledged the previous one."""
-        if not job.ledger.pending or not self._prepare_job(job, now):
-            return
-        for name, local in job.availability.local_by_site.items():
-            site, holder = self.children[name], job.ledger.holders.get(name)
-            if site.is_responsive(now) and not (site.budget.is_exhausted or (holder and holder.unconfirmed)):
-                job_count = 1 + len(self._job_directives.get(name, ()))
-                max_count = max(MIN_GRANT_LIMIT, MAX_CHUNKS_PER_DIRECTIVE // job_count)
-                readable = job.availability.readable - job.availability.excluded_by_site[name]
-                if chunks := select_grant(job, name, local, readable, max_count, len(self.jobs)):
-                    chunks = concentrate_grant(job, job.plan, site, chunks, local, len(self._job_counts))
-                    self._send_grant(job, site, chunks)
+        for name in [name for name, planned in job.planned.items() if planned.intersect(job.ledger.pending)]:
+            site, holder = self.children.get(name), job.ledger.holders.get(name)
+            if (
+                site is None
+                or not site.is_responsive(now)
+                or site.budget.is_exhausted
+                or (holder and holder.unconfirmed)
+            ):
+                continue
+            limits = self._grants.compute_limits(job, site, len(self._job_directives.get(name, ())))
+            if (count := count_grant_chunks(job, name, limits)) and self._prepare_job(job, now):
+                self._grant_planned_chunks(job, site, count)
 
-    def _send_grant(self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False) -> None:
+    def _grant_planned_chunks(self, job: ClusterJob, site: Child, count: int) -> None:
+        availability = job.availability
+        if (local := availability.local_by_site.get(site.name)) is None:
+            return
+        readable = availability.readable - availability.excluded_by_site[site.name]
+        chunks, stored = select_grant(job, site.name, local, readable, count), job.compute_assignable(site.name) & local
+        is_concentrated = is_crowded(site, len(self._job_counts)) and not stored.issubset(chunks)
+        if is_concentrated and (local_count := chunks.intersection_cardinality(local)):
+            rotation = self._rotations[site.name]
+            chunks = (chunks - local) | rotation.select_chunks(
+                job, site, availability.usable_by_replica, stored, local_count
+            )
+        if chunks:
+            self._send_grant(job, site, chunks, is_concentrated=is_concentrated)
+
+    def _send_grant(
+        self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False, is_concentrated: bool = False
+    ) -> None:
         self._record_stage(job, "first grant")
         remote = chunks - job.availability.local_by_site[site.name]
         build_chunks = functools.partial(job.availability.list_usable_chunks, site=site.name)
@@ -345,7 +365,9 @@ class MasterMachine(Parent[ClusterJob]):
             if site.budget.is_exhausted:
                 return
             usable = site.budget.select_chunks(self._sequence, part.to_array(), build_chunks)
-            grant = Assignment(usable, is_cross_site=part is remote, is_speculative=is_speculative)
+            grant = Assignment(
+                usable, is_cross_site=part is remote, is_speculative=is_speculative, is_concentrated=is_concentrated
+            )
             if grant.is_cross_site:
                 grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
             grant.cost_factors = job.costs.select_cost_factors(usable)

@@ -71,7 +71,7 @@ class Directive(Message):
     lease_deadline: float
     job_directives: dict[str, JobDirective] = {}
     ended_job_ids: list[str] = []
-    priorities: dict[str, float] = {}  # Of every job that the child holds.
+    priorities: dict[str, float] = {}  # Of the jobs that the child holds. If they are many, most are omitted.
     base_sequence: int = 0
     needs_capacity: bool = False
     profile: dict[str, str] | None = None

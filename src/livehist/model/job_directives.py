@@ -15,6 +15,7 @@ class Assignment(Struct, array_like=True):
     is_cross_site: bool = False
     is_speculative: bool = False
     cost_factors: dict[str, float] = {}  # See `JobEvents`.
+    is_concentrated: bool = False  # A grant has whole packets for a few storage roots, and later ones have the others.
 
 
 class Estimate(Struct, frozen=True, array_like=True):

@@ -1,65 +1,104 @@
 """Flow control for grants: how many of the chunks that are planned for a site it gets now."""
 
 import math
-import zlib
+from collections.abc import Mapping
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
-from livehist.model.chunks import ChunkPlan
 from livehist.scheduling import constants
+from livehist.scheduling.estimator import DEFAULT_ESTIMATE
 from livehist.scheduling.job import PlannedJob
 
-# These bound a sub-master's memory, and its work after a burst of submissions.
-MAX_UNFINISHED_CHUNKS = 20_000  # Per job and site.
-MAX_CHUNKS_PER_SITE = 100_000
-MAX_SINGLE_GRANT_CHUNKS = 10_000
-BUFFERED_GRANT_COUNT = 4  # A site that holds this many full grants gets smaller ones.
+MAX_UNFINISHED_CHUNKS = 150_000  # Per site. It bounds a sub-master's memory.
+LOOKAHEAD_CHUNKS = 20_000  # Per site. They let it start non-local reads long before a worker runs out of chunks.
+LOOKAHEAD_JOB_COUNT = 4  # More jobs get fewer in total, since they fill each other's gaps.
+MIN_WINDOW_CHUNKS = 32  # A trial needs one grant.
+WINDOW_SECONDS = 4 * constants.PACKET_SECONDS  # A worker holds up to 1.5 packets, and a refill is due at half a window.
+# Pulls wait while a sub-master takes in a directive, about 5 microseconds per chunk.
+CHUNKS_PER_DIRECTIVE = 1000
+MIN_GRANT_CHUNKS = 150
+MAX_GRANT_CHUNKS = 10_000
+ROUND_TRIPS_PER_GRANT = 1.5
+SHARE_INTERVAL_SECONDS = 0.25
 
 
-def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int, job_count: int) -> BitMap:
-    """The job's window is its part of a site's limit, among `job_count` jobs. Small refills are deferred."""
-    if not (assignable := job.compute_assignable(site)):
-        return assignable
-    unfinished = job.compute_unfinished(site)
-    if not unfinished and len(assignable) <= MAX_SINGLE_GRANT_CHUNKS:  # Each worker then needs only one packet.
-        max_count = MAX_SINGLE_GRANT_CHUNKS
-    elif len(unfinished) >= BUFFERED_GRANT_COUNT * max_count:  # Pulls wait while a sub-master takes in a grant.
-        max_count //= BUFFERED_GRANT_COUNT
-    free_count = min(MAX_UNFINISHED_CHUNKS, math.ceil(MAX_CHUNKS_PER_SITE / job_count)) - len(unfinished)
-    if free_count < min(len(unfinished), len(assignable), max_count):
-        return BitMap()
-    max_count = min(max_count, free_count)
+class GrantLimits(NamedTuple):
+    """A site may hold `window` unfinished chunks of a job, and gets up to `max_count` at once."""
+
+    window: int
+    max_count: int
+
+
+class GrantSizer:
+    """Sizes a job's window and grants by the rate at which its share of a site's slots processes chunks."""
+
+    def __init__(self) -> None:
+        # By site: the sum of its jobs' priorities, each times the fraction of the slots that it can use.
+        self._demands: dict[str, float] = {}
+        self._unknown_jobs: set[PlannedJob] = set()
+        self._updated_at = -math.inf
+
+    def update_shares(self, sites: Mapping[str, Child], jobs: Mapping[str, PlannedJob], now: float) -> None:
+        if now >= self._updated_at + SHARE_INTERVAL_SECONDS:
+            self._updated_at = now
+            self._unknown_jobs = {job for job in jobs.values() if job.ledger.holders and not _has_known_cost(job)}
+            demands = {job_id: (_limit_priority(job), job.unfinished_count) for job_id, job in jobs.items()}
+            self._demands = {
+                name: sum(
+                    priority * min(1.0, count / max(1, site.slot_count))
+                    for priority, count in map(demands.__getitem__, site.job_ids)
+                )
+                for name, site in sites.items()
+            }
+
+    def compute_limits(self, job: PlannedJob, site: Child, granted_job_count: int) -> GrantLimits:
+        """`granted_job_count` other jobs have a part in the site's next directive."""
+        job_count = len(site.job_ids) + (job.spec.id not in site.job_ids)
+        if _has_known_cost(job):
+            share = _limit_priority(job) / max(_limit_priority(job), self._demands.get(site.name, 0.0))
+            rate = site.slot_count / (job.table.mean_weight * job.estimator.estimate_rate(site.name))
+        else:  # It only seems short. In a burst, most such jobs are long, and need few chunks for a long time.
+            self._unknown_jobs.add(job)
+            share, rate, job_count = (
+                1 / job_count,
+                0.0,
+                max(job_count, LOOKAHEAD_JOB_COUNT * (len(self._unknown_jobs) - 1)),
+            )
+        window = share * min(site.slot_count + rate * WINDOW_SECONDS, MAX_UNFINISHED_CHUNKS)
+        lookahead = LOOKAHEAD_CHUNKS / job_count * min(1.0, LOOKAHEAD_JOB_COUNT / job_count)
+        window = min(max(window, lookahead, MIN_WINDOW_CHUNKS), MAX_UNFINISHED_CHUNKS)
+        max_count = max(MIN_GRANT_CHUNKS, CHUNKS_PER_DIRECTIVE / (1 + granted_job_count))
+        max_count = max(max_count, share * rate * ROUND_TRIPS_PER_GRANT * site.round_trip_seconds)
+        return GrantLimits(math.ceil(window), min(math.ceil(max_count), MAX_GRANT_CHUNKS))
+
+
+def _has_known_cost(job: PlannedJob) -> bool:
+    return job.estimator.estimate is not DEFAULT_ESTIMATE
+
+
+def _limit_priority(job: PlannedJob) -> float:
+    return min(job.priority, constants.SHORT_JOB_PRIORITY)
+
+
+def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits) -> int:
+    """Return the size of the next grant. Small refills are deferred."""
+    assignable_count = job.planned[site].intersection_cardinality(job.ledger.pending)
+    unfinished_count = len(job.compute_unfinished(site))
+    # With all its chunks in the first grant, each worker needs only one packet.
+    max_count = MAX_GRANT_CHUNKS if not unfinished_count and assignable_count <= MAX_GRANT_CHUNKS else limits.max_count
+    free_count = limits.window - unfinished_count
+    return 0 if free_count < min(unfinished_count, assignable_count, max_count) else min(max_count, free_count)
+
+
+def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int) -> BitMap:
+    assignable = job.compute_assignable(site)
     if remote := (assignable & job.non_local & readable) - local:
         estimate, weight = job.estimator.estimate, job.table.sum_weights(remote) / len(remote)
         # The unfinished chunks occupy the link for one chunk's time plus several refills.
         link_seconds = 4 * constants.SITE_MOVE_SECONDS + weight * estimate.seconds_per_weight
         window = math.ceil(link_seconds / max(weight * estimate.transfer_seconds_per_weight, 1e-6))
-        count = max(0, min(max_count, window - len(unfinished - local)))
+        count = max(0, min(max_count, window - len(job.compute_unfinished(site) - local)))
         remote = BitMap(job.table.sort_by_weight(remote)[:count].tolist())
     return remote | (assignable & local)[: max_count - len(remote)]
-
-
-def concentrate_grant(
-    job: PlannedJob, plan: ChunkPlan, site: Child, chunks: BitMap, stored: BitMap, user_count: int
-) -> BitMap:
-    """Exchange those of `chunks` that are `stored` at `site` for as many others on fewer storage roots.
-
-    Among many users, a job needs only a few workers at a time. Its window then fills whole packets for those, instead
-    of giving every worker a chunk or two. No chunk advances in index order by more than one packet per worker.
-    """
-    crowding = user_count / constants.SATURATED_JOB_COUNT
-    if crowding <= 1 or not (local := chunks & stored):
-        return chunks
-    chunk_seconds = job.table.sum_weights(local) / len(local) * job.estimator.estimate.seconds_per_weight
-    packet_chunk_count = site.slot_count * math.ceil(constants.MAX_RUN_SECONDS / chunk_seconds)
-    horizon = max(len(local), min(packet_chunk_count, int(len(local) * crowding)))
-    remaining, selected = (job.compute_assignable(site.name) & stored)[:horizon], BitMap()
-    while remaining and len(selected) < len(local):
-        # Jobs on one data set must choose different roots. A root that lags has more chunks here, so it is likelier.
-        index = remaining[zlib.crc32(f"{job.spec.id}/{remaining.max()}/{len(selected)}".encode()) % len(remaining)]
-        replicas = plan.build_chunks(BitMap([index]))[0].file.replicas
-        root = next(filter(site.capacity.servers_by_root.__contains__, replicas), replicas[0])
-        selected |= (remaining & plan.chunks_by_replica[root])[: len(local) - len(selected)]
-        remaining -= selected
-    return (chunks - local) | selected

@@ -39,6 +39,7 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
+        self.is_concentrated = False  # As its last grant was. Known only to a sub-master.
         self.fits_column_cache = False
 
     @property

@@ -76,7 +76,7 @@ class Placement:
             self._hosted = BitMap() if self._is_cpu_bound else replicas.hosted
         self._balance_candidates(max_step_count)
         job.planned.clear()
-        job.planned.update((item.name, item.planned | item.started) for item in self._candidates)
+        job.planned.update((item.name, chunks) for item in self._candidates if (chunks := item.planned | item.started))
         recalled = {name: (queued & self._unstarted) - job.planned[name] for name, queued in self._queued.items()}
         job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
 
@@ -187,19 +187,19 @@ class Placement:
         sources = [candidate for candidate in self._candidates if candidate.planned]
         if not sources or not self._targets or len(self._candidates) == 1:
             return
+        if self._job.is_concentrated and all(item.load >= 1 or item.planned for item in self._targets):
+            sources = list(filter(self._is_impaired, sources))
         speeds = [self._compute_speed(item) for item in self._candidates]
         level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
         # The later plans of a long job can continue the work.
         max_step_count = min(max(int(max_step_count / max(1.0, level)), MIN_STEP_LIMIT), 2 * len(self._candidates))
-        while self.step_count < max_step_count:
+        while sources and self.step_count < max_step_count:
             self.step_count += 1
             source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)
             if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
                 return
             if not any(self._move_chunks(source, *move, level) for move in self._iter_moves(source, earliest)):
                 sources.remove(source)
-                if not sources:
-                    return
 
     def _iter_moves(self, source: Candidate, earliest: Candidate) -> Iterator[tuple[Candidate, BitMap]]:
         """Yield (target, chunks) in order of preference: a replica, a partner, and `earliest` as a last resort."""
@@ -273,6 +273,8 @@ class Placement:
             if self._is_cpu_bound and not self._select_stalled_chunks(source):  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
             return max(0, reader_count * source.slot_count - len(served))
+        if job.is_concentrated and target.load >= 1:  # Its own chunks come with a later grant.
+            return 0
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))

@@ -18,6 +18,9 @@ from livehist.scheduling.replicas import ReplicaBalancer
 BUDGET_PER_TICK = 200
 COST_PER_PLAN = 6
 COST_PER_STEP = 3
+CHUNKS_PER_COST = 500
+MAX_CHUNK_COST = 40  # Sums over more chunks are sampled.
+BACKLOGS_PER_COST = 25
 CHILDREN_PER_INTERVAL = 25
 MAX_URGENCY_FACTOR = 30.0  # Between the waits of any two due jobs.
 BUSY_SECONDS = 0.5  # A job with less work per slot counts as a fraction of a job in the load of a child.
@@ -104,11 +107,13 @@ class Planner(Generic[J]):
         for candidate in candidates:
             backlogs = self._backlogs[candidate.name]
             own_seconds = max(backlogs.pop(job, 0.0), BUSY_SECONDS)
+            self._budget -= len(backlogs) // BACKLOGS_PER_COST
             for other, seconds in backlogs.items():
                 candidate.load += min(1.0, seconds / BUSY_SECONDS)
                 candidate.contention += min(seconds / own_seconds, other.priority / job.priority)
         placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)), replicas, now)
+        self._budget -= min(job.unfinished_count // CHUNKS_PER_COST, MAX_CHUNK_COST)
         self._budget -= 0 if replicas is None else replicas.take_cost()
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
         for candidate in candidates:

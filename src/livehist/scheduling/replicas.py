@@ -65,21 +65,22 @@ class ReplicaBalancer:
     def list_moves(self, candidates: Sequence[Candidate], now: float) -> list[Move]:
         """Return the changes to the `planned` chunks of `candidates`, which are sites."""
         unfinished = BitMap().union(*(chunks for item in candidates for chunks in (item.planned, item.started)))
-        if not (chunks := unfinished[:MAX_BALANCED_CHUNKS] if unfinished else unfinished):
+        stored, replicated = BitMap(), BitMap()
+        for site in candidates:
+            replicated |= stored & site.local
+            stored |= site.local
+        if not replicated.intersect(unfinished):
             return []
+        self.due_at = now + max(site.finish_seconds for site in candidates) / constants.BALANCINGS_PER_FINISH_TIME
+        chunks = unfinished[:MAX_BALANCED_CHUNKS]
         site_rates = [self.speeds.estimate_site_rate(site.name, site.slot_count) for site in candidates]
         hosts = [
             host
             for index, site in enumerate(candidates)
             for host in self._iter_hosts(index, site, chunks & site.local, site_rates[index])
         ]
-        stored, replicated = BitMap(), BitMap()
-        for site in candidates:
-            replicated |= stored & site.local
-            stored |= site.local
         self.hosted = replicated & BitMap().union(BitMap(), *(host.chunks for host in hosts if host.rate))
         self._cost += len(hosts) // HOSTS_PER_COST
-        self.due_at = now + max(site.finish_seconds for site in candidates) / constants.BALANCINGS_PER_FINISH_TIME
         if not self.hosted:
             return []
         self._cost += len(chunks) // CHUNKS_PER_COST

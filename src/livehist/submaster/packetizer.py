@@ -50,8 +50,8 @@ class Packetizer(OutputCollector):
 
     def set_priorities(self, priority_by_job_id: dict[str, float], now: float) -> None:
         self._priority_by_job_id = priority_by_job_id
-        for job_id, job in self.jobs.items():
-            job.priority = priority_by_job_id.get(job_id, job.priority)
+        for job in filter(None, map(self.jobs.get, priority_by_job_id)):
+            job.priority = priority_by_job_id[job.spec.id]
             if now >= job.factor_deadline:
                 job.priority_factor = 1.0
 

@@ -91,6 +91,8 @@ class SiteJob(PlannedJob):
                 self.chunks_by_root[replica].update(indexes_by_root[replica])
         if grant.is_cross_site:
             self.cross_site |= indexes
+        if not (grant.is_speculative or grant.is_cross_site):
+            self.is_concentrated = grant.is_concentrated
         if grant.is_speculative:
             self.contested |= indexes
         self.remote_servers.update(grant.servers)

@@ -9,12 +9,10 @@ from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.scheduling.constants import DEFAULT_SECONDS_PER_WEIGHT
-from livehist.scheduling.grants import concentrate_grant
 from tests.unit.scheduling_fakes import (
     CHUNK_WEIGHT,
     FakeChild,
     build_job,
-    build_member,
     deliver_directives,
 )
 
@@ -73,26 +71,6 @@ def test_site_with_a_slow_link_finishes_early(delivery_seconds, chunk_seconds, e
     for now in (10.0, 11.0):
         machine.flush_schedules["job"].tick(1, now)
     assert bool(machine.flush_schedules["job"].get_order("b").sample) == expects_sample
-
-
-@pytest.mark.parametrize(("user_count", "expected_root_count"), [(12, 20), (300, 2)])
-def test_grants_of_many_users_fill_few_storage_roots_each_and_all_together(user_count, expected_root_count):
-    machine, roots = MasterMachine("master", 1, {}, ["a"]), [f"disk{index}" for index in range(20)]
-    site = FakeChild(machine, "a")
-    site.uplink.set_member(build_member("a", 200, roots=tuple(roots)))
-    site.send_report(None, now=0.0)
-    spec, plan = build_job([[root] for root in roots] * 50)
-    chunks = BitMap().union(*(plan.chunks_by_replica[root][:5] for root in roots))
-    used_roots = set()
-    for index in range(100):
-        job = ClusterJob(replace(spec, id=str(index)), BitMap(), Usage())
-        job.set_plan(plan)
-        job.planned["a"] = plan.all_chunks
-        grant = concentrate_grant(job, plan, machine.children["a"], chunks, plan.all_chunks, user_count)
-        grant_roots = {root for root in roots if grant.intersect(plan.chunks_by_replica[root])}
-        assert (len(grant), len(grant_roots)) == (len(chunks), expected_root_count)
-        used_roots |= grant_roots
-    assert used_roots == set(roots)
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,65 @@
+"""The sizes of grants, and their concentration on storage roots."""
+
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from livehist.master.cluster_job import ClusterJob
+from livehist.master.machine import MasterMachine
+from livehist.model.queries import Usage
+from livehist.scheduling.grants import MIN_WINDOW_CHUNKS, GrantSizer
+from livehist.scheduling.root_rotation import RootRotation
+from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, build_member
+
+ROOTS = tuple(f"disk{index}" for index in range(20))
+
+
+def attach_site(slot_count):
+    machine = MasterMachine("master", 1, {}, ["a"])
+    site = FakeChild(machine, "a")
+    site.uplink.set_member(build_member("a", slot_count, roots=ROOTS))
+    site.send_report(None, now=0.0)
+    return machine
+
+
+def build_jobs(count, chunk_count, chunk_seconds=None):
+    spec, plan = build_job([ROOTS[index % len(ROOTS)]] for index in range(chunk_count))
+    jobs = [ClusterJob(replace(spec, id=str(index), user=str(index)), BitMap(), Usage()) for index in range(count)]
+    for job in jobs:
+        job.set_plan(plan)
+        if chunk_seconds is not None:
+            job.estimator.set_prior(build_estimate(chunk_seconds))
+    return jobs
+
+
+@pytest.mark.parametrize(("round_trip_seconds", "expected_count"), [(0.04, 1000), (0.2, 3000)])
+def test_grant_lasts_for_more_than_a_round_trip(round_trip_seconds, expected_count):
+    site, [job] = attach_site(10_000).children["a"], build_jobs(1, 100, chunk_seconds=1.0)
+    site.round_trip_seconds = round_trip_seconds
+    assert GrantSizer().compute_limits(job, site, 0) == pytest.approx((90_000, expected_count), abs=1)
+
+
+def test_windows_are_in_proportion_to_priorities():
+    machine, jobs, sizer = attach_site(10_000), build_jobs(10, 10_000, chunk_seconds=1.0), GrantSizer()
+    site, jobs[0].priority = machine.children["a"], 3.0
+    site.job_ids = dict.fromkeys(job.spec.id for job in jobs)
+    sizer.update_shares(machine.children, {job.spec.id: job for job in jobs}, now=0.0)
+    assert [sizer.compute_limits(job, site, 0).window for job in jobs[:2]] == pytest.approx([22_500, 7500], abs=1)
+
+
+def test_burst_of_new_jobs_gets_few_chunks_but_a_trial_gets_all():
+    machine, jobs = attach_site(100), build_jobs(60, 5000)
+    for job in jobs:
+        machine.start_job(job, now=0.0)
+    counts = [len(job.compute_unfinished("a")) for job in jobs]
+    assert (counts[0], counts[-1]) == (5000, MIN_WINDOW_CHUNKS) and sum(counts) < 15_000
+
+
+def test_jobs_at_a_crowded_site_take_whole_packets_from_the_roots_in_turn():
+    site, rotation, granted_roots = attach_site(200).children["a"], RootRotation(), []
+    for job in build_jobs(10, 400, chunk_seconds=1.0):
+        grant = rotation.select_chunks(job, site, job.plan.chunks_by_replica, job.plan.all_chunks, 40)
+        roots = [root for root in ROOTS if grant.intersect(job.plan.chunks_by_replica[root])]
+        assert (len(grant), len(roots)) == (40, 2)
+        granted_roots += roots
+    assert sorted(granted_roots) == sorted(ROOTS)
