@@ -32,7 +32,7 @@ def _send_signal(pids, signal_number):
 
 
 @contextlib.contextmanager
-def _pause_processes(pids):
+def pause_processes(pids):
     _send_signal(pids, signal.SIGSTOP)
     try:
         yield
@@ -47,7 +47,7 @@ def throttle_executors(workers):
     def apply_duty_cycle():
         slice_seconds = CPU_SLICE_SECONDS
         while not is_ended.is_set():
-            with _pause_processes(_list_children(template_pids)):
+            with pause_processes(_list_children(template_pids)):
                 is_ended.wait(slice_seconds * (SLOWDOWN_FACTOR - 1))
                 resumed_at = time.monotonic()
             time.sleep(CPU_SLICE_SECONDS)

@@ -72,11 +72,13 @@ class Samples:
     """`pulls` has (time sent, latency) of each report that followed a packet. Times are from `time.monotonic`.
 
     `loop_lags` has (time, delay) of a periodic timer, which shows the simulating process's part of a latency.
+    `chunk_ends` has (time, file name) of each chunk of a large result.
     """
 
     pulls: list[tuple[float, float]] = field(default_factory=list)
     loop_lags: list[tuple[float, float]] = field(default_factory=list)
     packet_start_times: list[float] = field(default_factory=list)
+    chunk_ends: list[tuple[float, str]] = field(default_factory=list)
 
 
 def format_file_name(dataset, index):
@@ -140,6 +142,7 @@ class SleepingExecutors(TimedExecutors):
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
         if chunks[0].dataset in self._large_result_datasets:
             await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
+            self._samples.chunk_ends += [(time.monotonic(), chunk.file.name) for chunk in chunks]
         return RunResult(partial, usage=Usage(len(chunks), node_bytes=len(chunks) * BYTES_READ_PER_CHUNK))
 
 
@@ -220,7 +223,8 @@ def check_view(view, file_names):
 
 
 class Fleet:
-    def __init__(self, settings, cluster, connections):
+    def __init__(self, settings, cluster, connections, pids):
+        self.pids = pids
         self.cluster = cluster
         self.client = cluster.connect()
         self._settings = settings
@@ -254,12 +258,13 @@ def start_fleet(settings, master_count, sites=SITES):
     with contextlib.ExitStack() as resources:
         cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(sites), 0, master_count=master_count))
         submasters = [load_config(node.config_path) for node in cluster.nodes if node.role == "submaster"]
-        pipes = [context.Pipe() for _ in range(settings.process_count)]
+        pipes, pids = [context.Pipe() for _ in range(settings.process_count)], []
         for index, (_, child_connection) in enumerate(pipes):
             process = context.Process(target=_run_workers, args=(settings, index, submasters, child_connection))
             with child_connection:
                 process.start()
             resources.callback(process.kill)
-        fleet = Fleet(settings, cluster, [connection for connection, _ in pipes])
+            pids.append(process.pid)
+        fleet = Fleet(settings, cluster, [connection for connection, _ in pipes], pids)
         wait_until(fleet.is_attached)
         yield fleet
