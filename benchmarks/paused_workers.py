@@ -1,4 +1,4 @@
-"""The time from a chunk's end to a view while workers are paused again and again: `python -m benchmarks.paused_workers`.
+"""The time from a chunk's end to a view under repeated pauses of workers: `python -m benchmarks.paused_workers`.
 
 The master and the sub-master are real processes. Each worker is a process with the production server and simulated
 executors, which return 20 MB of histograms and a checksum. A chunk that was processed twice counts from its later end.

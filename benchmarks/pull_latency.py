@@ -19,6 +19,8 @@ from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from benchmarks.timing import QUERY_TIMEOUT
 from livehist.errors import InvalidRequestError
 
+CLIENT_THREAD_COUNT = 64
+
 
 def measure_cpu_seconds(fleet, role):
     return np.array(
@@ -36,13 +38,29 @@ def stop_query(query):
         query.stop()
 
 
+def stop_queries(threads, queries):
+    started_at = time.monotonic()
+    list(threads.map(stop_query, queries))
+    print(f"stopping them took {time.monotonic() - started_at:.1f} s", flush=True)
+    for view in threads.map(lambda query: query.result(QUERY_TIMEOUT), queries):
+        if view.event_count:
+            check_view(view, [item.file for item in view.coverage])
+
+
 def measure_pulls(fleet, threads, datasets, query_count, arguments):
     def count_chunks():
         counts = {info.id: info.usage.chunk_count for info in fleet.client.list_queries(query_count)}
         return np.array([counts[query_id] for query_id in query_ids])
 
     clients = list(threads.map(fleet.cluster.connect, (f"user{index}" for index in range(query_count))))
+    submitted_at, initial_cpu_seconds = time.monotonic(), measure_cpu_seconds(fleet, "master")
     query_ids = list(threads.map(lambda client: client.submit(len, datasets).id, clients))
+    submission_cpu_seconds = max(measure_cpu_seconds(fleet, "master") - initial_cpu_seconds)
+    print(
+        f"{query_count} submissions took {time.monotonic() - submitted_at:.1f} s, "
+        f"and {1000 * submission_cpu_seconds / query_count:.1f} ms of the leader's CPU each",
+        flush=True,
+    )
     time.sleep(arguments.warm_up_seconds)
     cpu_seconds = {role: measure_cpu_seconds(fleet, role) for role in ("submaster", "master")}
     start, chunk_counts = time.monotonic(), count_chunks()
@@ -50,11 +68,7 @@ def measure_pulls(fleet, threads, datasets, query_count, arguments):
     stop, chunk_counts = time.monotonic(), count_chunks() - chunk_counts
     loads = [max(measure_cpu_seconds(fleet, role) - before) / (stop - start) for role, before in cpu_seconds.items()]
     samples = fleet.take_samples()
-    queries = list(threads.map(fleet.client.get_query, query_ids))
-    list(threads.map(stop_query, queries))
-    for view in threads.map(lambda query: query.result(QUERY_TIMEOUT), queries):
-        if view.event_count:
-            check_view(view, [item.file for item in view.coverage])
+    ages = [time.time() - info.committed_at for info in fleet.client.list_queries(query_count)]
     utilization = chunk_counts.sum() * arguments.chunk_seconds / (arguments.workers * arguments.slots * (stop - start))
     shares = chunk_counts / chunk_counts.mean()
     p50, p99, maximum = compute_percentiles(samples.pulls, start, stop, [50, 99, 100])
@@ -64,9 +78,11 @@ def measure_pulls(fleet, threads, datasets, query_count, arguments):
         f"CPU of the busiest sub-master {loads[0]:.0%}, master {loads[1]:.0%}; "
         f"slots {utilization:.0%} busy; shares {shares.min():.2f} to {shares.max():.2f}, "
         f"{np.mean(abs(shares - 1) <= 0.1):.0%} of them within 10%; "
+        f"age of views: median {np.median(ages):.1f} s, max {max(ages):.1f} s; "
         f"workers' event loop lag p99 {compute_percentiles(samples.loop_lags, start, stop, 99):.1f} ms",
         flush=True,
     )
+    stop_queries(threads, list(threads.map(fleet.client.get_query, query_ids)))
 
 
 def parse_arguments():
@@ -93,7 +109,7 @@ def main():
     datasets = [f"sample{index:05}" for index in range(arguments.datasets)]
     with (
         start_fleet(settings, master_count=3, sites=SITES[: arguments.sites]) as fleet,
-        ThreadPoolExecutor(max(arguments.queries)) as threads,
+        ThreadPoolExecutor(CLIENT_THREAD_COUNT) as threads,
     ):
         for dataset in datasets:
             fleet.client.register_dataset(dataset, dataset)
