@@ -380,7 +380,9 @@ class Executor:
             ):
                 if channel is None:
                     return run_chunk()
-                value = self._probes.run_checked_call(part, run_chunk, reset_state, iter_half_calls, run_range)
+                value = self._probes.run_checked_call(
+                    part, run_chunk, reset_state, iter_half_calls, run_range, writes_files=output_directory is not None
+                )
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options)

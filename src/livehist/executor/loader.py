@@ -27,9 +27,11 @@ from livehist.analysis_state.import_hook import ImportHook
 from livehist.analysis_state.object_graph import LibraryObjects
 from livehist.analysis_state.repeated_imports import undo_repeated_changes
 from livehist.analysis_state.state_records import (
+    GeneratorRecord,
     MappingRecord,
     Record,
     SetRecord,
+    SettingRecord,
     create_process_records,
     list_changed_keys,
 )
@@ -119,8 +121,9 @@ class AnalysisLoader:
         return self._changed_records
 
     def has_changed_state(self) -> bool:
-        """Return whether the last call may have left anything for the next one."""
-        return bool(self.snapshot.problem or self.list_changed_records() or self._function_caches.list_changed_values())
+        """Return whether the last call may have left anything for the next one, other than a setting of the process."""
+        has_changes = not all(isinstance(record, SettingRecord) for record in self.list_changed_records())
+        return bool(has_changes or self.snapshot.problem or self._function_caches.list_changed_values())
 
     def list_changed_values(self) -> list[Any]:
         contents = [record.read_contents() for record in self.list_changed_records()]
@@ -137,13 +140,19 @@ class AnalysisLoader:
 
     def has_drawn_numbers(self) -> bool:
         """Return whether the last call has drawn random numbers, and start the streams again."""
-        changed_records, end_states = self._changed_records, self._dump_streams()
+        changed_records, end_states = self._changed_records, self.dump_streams()
         self.reset_streams()
         self._changed_records = changed_records
-        return end_states != self._dump_streams()
+        return end_states != self.dump_streams()
 
-    def _dump_streams(self) -> bytes:
-        return pickle.dumps([get_global_state(), self.snapshot.read_generator_states()])
+    def dump_streams(self, generators: Iterable[Any] = ()) -> list[bytes]:
+        """Return the count of unseeded generators, then the states of the global ones, `generators` and all others.
+
+        The analysis's own are last, since a call may add to them.
+        """
+        *states, count = get_global_state()
+        states += [*(GeneratorRecord(item).saved for item in generators), *self.snapshot.read_generator_states()]
+        return [pickle.dumps(state) for state in (count, *states)]
 
     def has_used_stale_code(self) -> bool:
         """Return whether the last call may have run numba code with the globals of an earlier one.

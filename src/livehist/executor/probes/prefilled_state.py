@@ -223,9 +223,7 @@ class PrefilledStateGuard:
         self._accepted_extrema: set[_ExtremumKey] = set()
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
-        self._has_lazy_variables = True
         self._lazy_variables: tuple[StateSnapshot | None, list[LazyVariable]] = None, []
-        self._probed_datasets: set[str] = set()
 
     def run_analysis(
         self,
@@ -254,26 +252,15 @@ class PrefilledStateGuard:
             self._accepted_names |= names
         return outputs
 
-    def check_lazy_variables(
-        self, dataset: str, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any
-    ) -> Any:
-        """Refuse a variable that the first call sets, if the value from a trial call gives other `outputs`.
+    def has_lazy_variables(self) -> bool:
+        return bool(self._list_lazy_variables())
 
-        Such a variable has settings like those of one data set, so each is probed once. Return new outputs.
-        """
-        if dataset in self._probed_datasets or not self._has_lazy_variables:
-            return outputs
-        self._probed_datasets.add(dataset)
-        variable_count = len(self._list_lazy_variables())
-        self._has_lazy_variables = variable_count > 0
-        if not variable_count:
-            return outputs
-        digests = compute_leaf_digests(outputs)
-        with discard_printed_text():
-            for index in range(variable_count):
-                self._probe_lazy_variable(index, run_chunk, reset_state, digests)
-            reset_state()
-            return run_chunk()
+    def check_lazy_variables(
+        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], digests: _Digests
+    ) -> None:
+        """Refuse a variable that the first call sets, if the outputs' `digests` depend on a trial call's value."""
+        for index in range(len(self._list_lazy_variables())):
+            self._probe_lazy_variable(index, run_chunk, reset_state, digests)
 
     def _list_lazy_variables(self) -> list[LazyVariable]:
         """Loading the analysis again replaces its snapshot, but keeps the order of these."""

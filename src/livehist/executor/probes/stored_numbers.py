@@ -6,14 +6,16 @@ A single process draws them once. Every chunk is a first call, and would draw it
 import functools
 import operator
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
+from livehist.analysis_state.global_generators import take_explicit_seeds
 from livehist.analysis_state.state_records import MappingRecord, Record, list_changed_keys
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.probes.prefilled_state import ALL_ENTRIES, compute_leaf_digests, describe_entry
-from livehist.executor.splitting import discard_printed_text
+from livehist.executor.probes.seed_guard import list_new_generators
 from livehist.model.chunks import Chunk
 from livehist.model.failures import AnalysisRefusedError
 from livehist.shipping.random_state import GENERATOR_TYPES
@@ -22,6 +24,7 @@ from livehist.shipping.value_digests import compute_digest
 # The running maximum of random numbers survives the later calls of one probe with a probability of at most a half.
 _FIRST_SEED, _OTHER_SEED, *_FURTHER_SEEDS = (bytes([index]) * 16 for index in range(1, 17))
 _LATER_SEED = b"a later chunk..."
+_MIN_SCREENED_COUNT, _SCREENED_DIVISOR = 500, 64  # The entries of each call of `may_carry_numbers`.
 _MAX_DEPTH, _MAX_ITEM_COUNT = 6, 64  # A deeper or larger dict is one value.
 
 # The index of a record, which loading the analysis again keeps, and the keys that lead from it to a value.
@@ -77,14 +80,11 @@ class _Probe:
         middle = (chunk.start + chunk.stop) // 2
         self._half, self._other_half = (chunk.start, middle), (middle, chunk.stop)
         self._overlap = chunk.start + 1, chunk.stop
+        if not (self._run_first_call(_FIRST_SEED) and loader.has_drawn_numbers()):
+            self._half, self._other_half, self._overlap = self._other_half, self._half, (chunk.start, chunk.stop)
 
     def find_stored_numbers(self) -> _Path | None:
         """Return an entry that depends on the first call's seed, that later calls use, and that none modifies."""
-        if not self._find_kept_entries(self._read_entries()):  # Every call replaces what the real one has stored.
-            return None
-        if not (self._run_first_call(_FIRST_SEED) and self._loader.has_drawn_numbers()):
-            self._half, self._other_half = self._other_half, self._half
-            self._overlap = self._other_half[0], self._half[1]
         if not (first := self._find_constants(_FIRST_SEED)):
             return None
         other = self._find_constants(_OTHER_SEED)
@@ -101,33 +101,22 @@ class _Probe:
     def _run_first_call(self, seed: bytes) -> dict[_Path, _Entry]:
         self._loader.reset_state(seed)
         self._run_range(*self._half)
-        return self._read_entries()
+        return _read_entries(self._loader)
 
     def _run_later_call(self, bounds: tuple[int, int]) -> Any:
         self._loader.reset_streams(_LATER_SEED)
         return self._run_range(*bounds)
 
-    def _find_kept_entries(self, entries: Mapping[_Path, _Entry]) -> dict[_Path, _Entry]:
-        """Return those of the current `entries` that a later call does not assign.
-
-        The others must not be hashed: they may hold the events, all of whose columns that would read.
-        """
-        self._run_later_call(self._other_half)
-        return {
-            path: later
-            for path, later in self._read_entries().items()
-            if path in entries and _is_kept(entries[path], later, is_copy=path[1] is ALL_ENTRIES)
-        }
-
     def _find_constants(self, seed: bytes) -> dict[_Path, tuple[bytes, Any]]:
         """Return the digest and value of each entry that a first call with `seed` stores, and later calls keep."""
-        kept_entries = self._find_kept_entries(self._run_first_call(seed))
-        digests = {path: entry.compute_digest() for path, entry in kept_entries.items()}
+        entries = self._run_first_call(seed)
+        self._run_later_call(self._other_half)
+        digests = _digest_kept_entries(self._loader, entries)
         if digests:
             self._run_later_call(self._half)
         return {
             path: (digests[path], later.value)
-            for path, later in (self._read_entries() if digests else {}).items()
+            for path, later in (_read_entries(self._loader) if digests else {}).items()
             if path in digests and later.compute_digest() == digests[path]
         }
 
@@ -146,49 +135,78 @@ class _Probe:
             entries[path].set_value(value)
         return compute_leaf_digests(self._run_later_call(bounds))
 
-    def _read_entries(self) -> dict[_Path, _Entry]:
-        snapshot, entries = self._loader.snapshot, dict[_Path, _Entry]()
-        changes = snapshot.read_changes()
-        for index, record in enumerate(snapshot.origins):
-            if record in changes:
-                is_mapping = isinstance(record, MappingRecord)
-                contents = changes[record] if is_mapping else {ALL_ENTRIES: changes[record]}
-                for key in list_changed_keys(record.saved, contents) if is_mapping else contents:
-                    set_value = functools.partial(_write_item, record, key)
-                    entries.update(_iter_entries((index, key), contents.get(key), len(contents), set_value, snapshot))
-        return entries
+
+def _read_entries(loader: AnalysisLoader) -> dict[_Path, _Entry]:
+    snapshot, entries = loader.snapshot, dict[_Path, _Entry]()
+    changes = snapshot.read_changes()
+    for index, record in enumerate(snapshot.origins):
+        if record in changes:
+            is_mapping = isinstance(record, MappingRecord)
+            contents = changes[record] if is_mapping else {ALL_ENTRIES: changes[record]}
+            for key in list_changed_keys(record.saved, contents) if is_mapping else contents:
+                set_value = functools.partial(_write_item, record, key)
+                entries.update(_iter_entries((index, key), contents.get(key), len(contents), set_value, snapshot))
+    return entries
 
 
-class StoredNumberGuard:
-    def __init__(self, loader: AnalysisLoader) -> None:
-        self._loader = loader
-        self._checked_datasets: set[str] = set()
+def _digest_kept_entries(loader: AnalysisLoader, entries: Mapping[_Path, _Entry]) -> dict[_Path, bytes]:
+    """Hash those of `entries` that the last call has not assigned. Others may hold the events, with all columns."""
+    return {
+        path: later.compute_digest()
+        for path, later in _read_entries(loader).items()
+        if path in entries and _is_kept(entries[path], later, is_copy=path[1] is ALL_ENTRIES)
+    }
 
-    def check_numbers(self, chunk: Chunk, run_range: RunRange, is_trusted: bool) -> bool:
-        """Check the call that has just ended. Return whether that took further calls, which modify its outputs.
 
-        `run_range` runs the analysis on a range of entries, and keeps its state.
-        """
-        loader = self._loader
-        if chunk.dataset in self._checked_datasets or not (
-            loader.list_changed_records() and loader.has_drawn_numbers()
-        ):
-            return False
-        self._checked_datasets.add(chunk.dataset)
-        if is_trusted:
-            return False
-        try:
-            with discard_printed_text(), loader.input_guard.forget_refusals():
-                path = _Probe(loader, chunk, run_range).find_stored_numbers()
-        except MemoryError:
-            raise
-        except Exception:  # The analysis may require more events, or its initial state.
+def may_carry_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRange, has_seeded: bool) -> bool:
+    """Return False if two short calls show that the state of the call that has just ended has no random part.
+
+    One keeps that state, and the other starts from the initial one. They must seed and draw alike, and whatever the
+    first has kept must be what the second stores. They must seed too if that call `has_seeded`.
+    """
+    stop = min(chunk.stop, chunk.start + max(_MIN_SCREENED_COUNT, (chunk.stop - chunk.start) // _SCREENED_DIVISOR))
+
+    def observe_call() -> tuple[set[int], list[bytes]]:
+        run_range(chunk.start, stop)
+        return take_explicit_seeds(), loader.dump_streams()
+
+    with _tolerate_errors(loader):
+        entries, generators = _read_entries(loader), list_new_generators(loader)
+        loader.reset_streams(_FIRST_SEED)
+        carried_use, digests = observe_call(), _digest_kept_entries(loader, entries)
+        if not set(map(id, generators)).isdisjoint(map(id, list_new_generators(loader))):
             return True
-        if path is not None:
-            name = describe_entry(list(loader.snapshot.origins)[path[0]], path[1], loader.snapshot)
-            raise AnalysisRefusedError(
-                f"its first call stores random numbers in {name}, and later calls use them. Every chunk is a first "
-                "call, so each would get other numbers. Draw them in the constructor, at the top level or in a "
-                "functools.cache function."
-            )
-        return True
+        loader.reset_state(_FIRST_SEED)
+        if observe_call() != carried_use or not (carried_use[0] or (not has_seeded and loader.has_drawn_numbers())):
+            return True
+        fresh_entries = _read_entries(loader)
+        is_representative = all(path in fresh_entries for path in entries if len(path) == 2 or path in digests)
+        return not (
+            is_representative and all(fresh_entries[path].compute_digest() == digests[path] for path in digests)
+        )
+    return True
+
+
+@contextmanager
+def _tolerate_errors(loader: AnalysisLoader) -> Iterator[None]:
+    try:
+        with loader.input_guard.forget_refusals():
+            yield
+    except MemoryError:
+        raise
+    except Exception:  # The analysis may require more events, or its initial state.
+        return
+
+
+def check_stored_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRange) -> None:
+    """`run_range` runs the analysis on a range of entries, and keeps its state."""
+    path = None
+    with _tolerate_errors(loader):
+        path = _Probe(loader, chunk, run_range).find_stored_numbers()
+    if path is not None:
+        name = describe_entry(list(loader.snapshot.origins)[path[0]], path[1], loader.snapshot)
+        raise AnalysisRefusedError(
+            f"its first call stores random numbers in {name}, and later calls use them. Every chunk is a first "
+            "call, so each would get other numbers. Draw them in the constructor, at the top level or in a "
+            "functools.cache function."
+        )
