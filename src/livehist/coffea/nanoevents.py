@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, NoReturn, Self
 
 import awkward as ak
 import cachetools
+import msgspec
 from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 from coffea.nanoevents.factory import _key_formatter
 from coffea.nanoevents.mapping.base import BaseSourceMapping
@@ -82,6 +83,8 @@ def _build_lazy_form(form: dict[str, Any], path: str, title: str) -> dict[str, A
             return node
         return node | {"class": "IndexedOptionArray", "index": "i64", "form_key": node["form_key"] + quote(",!index")}
 
+    if form.get("content", form)["class"] == "NumpyArray" and form["class"] not in _OPTION_CLASSES:
+        return dict(_lazify_form(form, f"{path},!load", docstr=title))
     form = _lazify_form(json.loads(json.dumps(form), object_hook=replace_option), f"{path},!load", docstr=title)
     return dict(json.loads(json.dumps(form), object_hook=restore_option))
 
@@ -92,7 +95,7 @@ def _build_base_form(columns: ChunkColumns) -> dict[str, Any]:
     for branch in map(columns.get_branch, columns.branch_names):
         if "," not in branch.path and "!" not in branch.path and not branch.path.startswith(_ANONYMOUS_PREFIX):
             with suppress(CannotBeNanoEvents):
-                form = json.loads(branch.form)
+                form = msgspec.json.decode(branch.form)
                 form = _remove_option_types(form) if columns.is_parquet_branch(branch.name) else form
                 forms[branch.path] = _build_lazy_form(form, branch.path, branch.title)
     return {
@@ -137,7 +140,8 @@ def _iter_size_sources(form: Mapping[str, Any], columns: ChunkColumns, source: s
         match = _OFFSETS_KEY.fullmatch(key)
         yield from _iter_size_sources(form["content"], columns, match[1] if match else "")
     for content in form.get("contents", ()):
-        yield from _iter_size_sources(content, columns, source)
+        if source or content["class"] != "NumpyArray":
+            yield from _iter_size_sources(content, columns, source)
 
 
 def _map_size_sources(form: Mapping[str, Any], columns: ChunkColumns) -> dict[str, list[str]]:

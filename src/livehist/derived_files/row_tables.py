@@ -53,7 +53,8 @@ def _has_unknown_type(layout: Content) -> bool:
 
 def find_counters(schema: Schema, names: Sequence[str]) -> dict[str, str]:
     """Return the counter that each of `names` has in its file. In an RNTuple, that is the collection's size field."""
-    size_fields = {branch.offsets: branch.name for branch in schema.branches if branch.layout is Layout.PAGE_COUNTS}
+    branches = schema.branches if any(name in schema and schema[name].offsets for name in names) else ()
+    size_fields = {branch.offsets: branch.name for branch in branches if branch.layout is Layout.PAGE_COUNTS}
     counters = {name: schema[name].counter or size_fields.get(schema[name].offsets) for name in names if name in schema}
     return {name: counter for name, counter in counters.items() if counter and counter.isidentifier()}
 

@@ -76,7 +76,7 @@ def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
 
 
 def list_reachable_objects(
-    value: Any, *, follows_closures: bool = True, leaf_types: tuple[type, ...] = ()
+    value: Any, *, follows_closures: bool = True, leaf_types: tuple[type, ...] = (), leaves: Container[Any] = ()
 ) -> list[Any]:
     """Return the objects that are reachable from `value` other than through a class, module, logger, standard stream or
     globals.
@@ -87,7 +87,9 @@ def list_reachable_objects(
     while new_parts := {id(item): item for item in level if type(item) not in SCALAR_TYPES and id(item) not in parts}:
         parts |= new_parts
         holders = (
-            item for key, item in new_parts.items() if not (issubclass(type(item), leaf_types) or key in stream_ids)
+            item
+            for key, item in new_parts.items()
+            if not (issubclass(type(item), leaf_types) or key in stream_ids or item in leaves)
         )
         level = gc.get_referents(*map(_select_references, holders))
     return list(parts.values())

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
+import awkward as ak
 import numpy as np
 
 from livehist.analysis_state.global_generators import has_used_numba_generators, take_explicit_seeds
@@ -56,7 +57,9 @@ def _repeats_stream(
 def list_new_generators(loader: AnalysisLoader) -> list[Any]:
     return [
         part
-        for part in list_reachable_objects(loader.list_changed_values())
+        for part in list_reachable_objects(
+            loader.list_changed_values(), leaf_types=(ak.Array, ak.Record), leaves=loader.snapshot
+        )
         if isinstance(part, GENERATOR_TYPES)
         and not isinstance(part, random.SystemRandom | np.random.SeedSequence)
         and not loader.is_seeded_per_chunk(part)
