@@ -15,6 +15,7 @@ _MODULE_BY_NAME = {
     "LocalCluster": "livehist.deploy.local_cluster",
     "run_local": "livehist.local.run",
     "jit": "livehist.compiled.decorator",
+    "cached": "livehist.cached_steps.decorator",
     "FourVector": "livehist.compiled.four_vectors",
     "show": "livehist.web.widget",
     "fill_variations": "livehist.outputs.fills.variations",

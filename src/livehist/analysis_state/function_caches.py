@@ -232,10 +232,10 @@ class FunctionCaches:
         if not is_observed:
             return self._select_result(function, call, compute_result(), results.is_cleared)
         seed = self._derive_seed(function, call, results)
-        with nullcontext() if seed is None else self._replace_streams(seed + bytes(results.draw_counts[seed])):
-            random_state = self._dump_random_state()
+        with nullcontext() if seed is None else self.replace_streams(seed + bytes(results.draw_counts[seed])):
+            random_state = self.dump_random_state()
             result = compute_result()
-            has_drawn = random_state != self._dump_random_state()
+            has_drawn = random_state != self.dump_random_state()
         result = self._select_result(function, call, result, results.is_cleared)
         generator_count = len(results.snapshot.list_generators())
         results.snapshot.add_values([result], StateOrigin.MODULE)
@@ -266,7 +266,7 @@ class FunctionCaches:
         return self._ordinals.get(id(value))
 
     @contextmanager
-    def _replace_streams(self, label: bytes) -> Iterator[None]:
+    def replace_streams(self, label: bytes) -> Iterator[None]:
         """Seed all generators from `label` alone, and continue the chunk's streams afterwards."""
         seed, chunk_seed = hashlib.blake2s(label, digest_size=16).digest(), self._seed
         states = {record: record.read_contents() for record in self._list_generator_records()}
@@ -286,7 +286,7 @@ class FunctionCaches:
     def _list_generator_records(self) -> list[Record]:
         return [record for snapshot in self.list_snapshots() for record in snapshot.generator_records]
 
-    def _dump_random_state(self) -> bytes:
+    def dump_random_state(self) -> bytes:
         return pickle.dumps([get_global_state(), [record.read_contents() for record in self._list_generator_records()]])
 
     def _select_result(self, function: Any, call: Call, result: Any, is_cleared: bool = False) -> Any:

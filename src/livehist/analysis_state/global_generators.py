@@ -58,7 +58,7 @@ def _list_callers() -> list[tuple[str, str]]:
         module_name = str(frame.f_globals.get("__name__"))
         if module_name in (__name__, "random"):
             continue
-        if module_name.startswith((f"{__package__}.", "livehist.executor.")):
+        if module_name.startswith((f"{__package__}.", "livehist.cached_steps.", "livehist.executor.")):
             break
         callers.append((module_name.partition(".")[0], frame.f_code.co_qualname))
     return callers

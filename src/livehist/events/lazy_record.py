@@ -105,6 +105,9 @@ class LazyFields(Sequence[Content]):
             self._reject_name, length, self.forms, lambda name: select(self.get_field(name)), self.assigned_names
         )
 
+    def replace_loader(self, load_field: Callable[[str], Content]) -> LazyFields:
+        return type(self)(self._reject_name, self.length, self.forms, load_field, self.assigned_names)
+
     def select_fields(self, names: Sequence[str]) -> LazyFields:
         for name in names:
             self.check_name(name)

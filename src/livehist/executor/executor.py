@@ -19,6 +19,7 @@ from livehist.analysis_state.environment import set_analysis_variables
 from livehist.analysis_state.global_generators import compute_seed
 from livehist.analysis_state.object_graph import LibraryObjects
 from livehist.analysis_state.working_directory import WorkingDirectory
+from livehist.cached_steps.step_cache import StepCache
 from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
@@ -47,6 +48,7 @@ from livehist.executor.read_limit import ReadLimit, WrapMonitor
 from livehist.executor.run_sum import RunSum, append_part
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
+from livehist.executor.step_storage import DaemonStepStorage
 from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode
@@ -133,6 +135,10 @@ class Executor:
         self._sources: RunSources
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
+        directories = [str(self._files_directory), str(work_path)]
+        self._steps = StepCache(
+            DaemonStepStorage(self._read_channel), environment, directories, self._loader.function_caches
+        )
         self._collected_at = 0.0
         self._profiler = Profiler(str(self._files_directory))
         self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)
@@ -348,7 +354,8 @@ class Executor:
                 columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
             events = columns.build_events(_build_metadata(job, part))
             copy_rows = (lambda _: None) if channel is None else functools.partial(copy_table, columns)
-            with self._input_guard.check_reads(), capture_tables(copy_rows):
+            steps = self._steps.intercept_steps(job.code, part, usage)
+            with self._input_guard.check_reads(), capture_tables(copy_rows), steps:
                 return next(monitors, call_unmonitored)(self._loader.analysis, events)
 
         def iter_half_calls() -> Iterator[Callable[[], Any]]:
@@ -360,7 +367,8 @@ class Executor:
         def run_range(start: int, stop: int) -> Any:
             self._status.repetition_count += 1
             subrange = msgspec.structs.replace(part, start=start, stop=stop)
-            with self._open_part(spec, position, subrange, usage) as range_columns:
+            steps = self._steps.intercept_steps(job.code, subrange, usage)
+            with self._open_part(spec, position, subrange, usage) as range_columns, steps:
                 return self._loader.analysis(range_columns.build_events(_build_metadata(job, subrange)))
 
         def record_startup(seconds: float) -> None:

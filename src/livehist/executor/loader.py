@@ -82,7 +82,7 @@ class AnalysisLoader:
         self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact)
         directories = [code_directory / FILES_DIRECTORY, working_directory.path]
         self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_client_secret)
-        self._function_caches = FunctionCaches(self._import_check, self.input_guard)
+        self.function_caches = FunctionCaches(self._import_check, self.input_guard)
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
         self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
@@ -123,14 +123,14 @@ class AnalysisLoader:
     def has_changed_state(self) -> bool:
         """Return whether the last call may have left anything for the next one, other than a setting of the process."""
         has_changes = not all(isinstance(record, SettingRecord) for record in self.list_changed_records())
-        return bool(has_changes or self.snapshot.problem or self._function_caches.list_changed_values())
+        return bool(has_changes or self.snapshot.problem or self.function_caches.list_changed_values())
 
     def list_changed_values(self) -> list[Any]:
         contents = [record.read_contents() for record in self.list_changed_records()]
-        return [*contents, *self._function_caches.list_changed_values()]
+        return [*contents, *self.function_caches.list_changed_values()]
 
     def is_seeded_per_chunk(self, generator: Any) -> bool:
-        return any(generator in snapshot for snapshot in self._function_caches.list_snapshots())
+        return any(generator in snapshot for snapshot in self.function_caches.list_snapshots())
 
     def reset_streams(self, seed: bytes | None = None) -> None:
         """Like `reset_state`, but keep all changes except the random numbers that were drawn."""
@@ -188,7 +188,7 @@ class AnalysisLoader:
         self._prepare_call(keeps_changes=True)
 
     def _prepare_call(self, keeps_changes: bool) -> None:
-        self._function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed), keeps_changes)
+        self.function_caches.start_chunk(self.snapshot, int.from_bytes(self._seed), keeps_changes)
         self._start_streams()
 
     def _start_streams(self) -> None:
@@ -199,7 +199,7 @@ class AnalysisLoader:
         take_explicit_seeds()
 
     def _load_analysis(self) -> None:
-        self._function_caches.start_load()
+        self.function_caches.start_load()
         previous_snapshot = self.snapshot
         self._analysis, self.snapshot = None, StateSnapshot(self._library_objects)
         self._working_directory.enter_directory()
@@ -218,7 +218,7 @@ class AnalysisLoader:
         analysis = unpickler.load()
         self._import_check.check_compiled_functions(compiled_keys)
         caches: list[ClientCache] = unpickler.load() if self.artifact.has_cache_entries else []
-        self._function_caches.finish_load(caches)
+        self.function_caches.finish_load(caches)
         self._extend_snapshot(analysis, [result.values for cache in caches for _, result in cache.results])
         self._process_records = create_process_records()
         self.snapshot.origins |= dict.fromkeys(self._process_records, StateOrigin.MODULE)

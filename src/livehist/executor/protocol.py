@@ -220,8 +220,18 @@ class ReadConsole(Struct, frozen=True, array_like=True, tag=True):
     """From an executor whose job has a console: show what it has printed, and reply with a line of input."""
 
 
+class LoadStep(Struct, frozen=True, array_like=True, tag=True):
+    """From an executor: reply with its user's entry for a cached step, or with nothing."""
+
+    key: Annotated[bytes, Meta(max_length=32)]
+
+
+class StoreStep(LoadStep, frozen=True):
+    content: memoryview
+
+
 WriteRequest = AppendBlock | DeclareTarget | SealFile
-FileRequest = ReadRemote | ReadConsole | WriteRequest
+FileRequest = ReadRemote | ReadConsole | LoadStep | StoreStep | WriteRequest
 
 
 class ReadReply(Struct, frozen=True, array_like=True):

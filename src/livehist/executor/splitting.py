@@ -33,6 +33,7 @@ OUTPUT_FACTOR = 4  # Every part creates and merges outputs, so its arrays may be
 _EXEMPT_MODULES = (
     "importlib",
     "livehist.analysis_state",
+    "livehist.cached_steps",
     "livehist.coffea",
     "livehist.derived_files",
     "livehist.events.columns",

@@ -157,6 +157,8 @@ class Usage(Struct, array_like=True):
     node_bytes: int = 0
     site_bytes: int = 0
     remote_bytes: int = 0
+    step_hit_count: int = 0  # Calls of `livehist.cached` functions whose result was loaded; and stored.
+    step_miss_count: int = 0
 
     @property
     def read_bytes(self) -> int:

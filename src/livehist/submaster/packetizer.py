@@ -23,6 +23,7 @@ from livehist.scheduling.planner import Planner, build_candidate
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import SiteJob
+from livehist.submaster.step_locations import StepLocations
 
 
 class Packetizer(OutputCollector):
@@ -40,6 +41,7 @@ class Packetizer(OutputCollector):
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
         self._failure_events: list[JobEvents] = []
         self._starved_workers: set[str] = set()
+        self._step_locations = StepLocations()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
         self._failure_events.append(JobEvents(job_id, failures=[build_job_failure(job_id, error)]))
@@ -69,6 +71,7 @@ class Packetizer(OutputCollector):
             self._return_chunks(job, job_directive.recalled)
         for grant in job_directive.assignments:
             self._plan_exclusive_roots(job, job.add_grant(grant))
+            self._step_locations.plan_chunks(job, grant.chunks, self.children)
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
             is_planned &= bool(job.ledger.holders) or not job.fits_column_cache  # Balancing first saves the recalls.
@@ -145,6 +148,8 @@ class Packetizer(OutputCollector):
             job.planned[worker.name] -= BitMap(kinds)
         if events.weight:
             job.chunk_failures.record_success(worker.name)
+        if events.usage.step_hit_count or events.usage.step_miss_count:
+            self._step_locations.record_finished_chunks(job, worker.name)
         if events.failures:  # The master decides what happens to a failed chunk.
             self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
 

@@ -3,6 +3,7 @@
 import time
 
 import hist
+import numpy as np
 
 import livehist
 
@@ -72,3 +73,14 @@ def fill_scaled_histogram(events):
 
 def write_friend_of_file_1(events):
     return fill_histogram(events) | ({"friend": write_friend(events)} if events.seed[0] == 1 else {})
+
+
+@livehist.cached
+def compute_slowly(x):
+    time.sleep(0.02)
+    return x * np.random.random(len(x))
+
+
+def sum_above(threshold, events):
+    values = compute_slowly(events.x).to_numpy()
+    return float(values[values > threshold].sum())

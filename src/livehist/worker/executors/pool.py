@@ -24,6 +24,7 @@ from livehist.executor.protocol import (
     CallCost,
     ChunkDivision,
     FileRequest,
+    LoadStep,
     ReadConsole,
     ReadRemote,
     RunSpec,
@@ -51,6 +52,7 @@ from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProces
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
 from livehist.worker.executors.slow_chunks import SlowChunks
+from livehist.worker.executors.step_store import StepStore
 from livehist.worker.executors.supervision import RunSupervisor
 from livehist.worker.executors.templates import START_TIMEOUT_SECONDS
 from livehist.worker.executors.transfer_limit import TransferLimit
@@ -155,6 +157,7 @@ class ExecutorPool:
         )
         self._total_scratch_bytes = self._settings.scratch_limit_bytes * max(MIN_SCRATCH_SHARE_COUNT, slot_count)
         code_store = CodeStore(code_root, fetch_artifacts)
+        self._steps = StepStore(code_root / "steps")  # Hidden from executors, and deleted with the code.
         self._launcher = ExecutorLauncher(
             self._settings, code_store, environment_store, slot_count, trusted_users, template_hash_secret
         )
@@ -351,6 +354,8 @@ class ExecutorPool:
     ) -> list[Buffer]:
         if isinstance(request, ReadConsole):
             return await run.executor.relay_console(self.consoles_by_job_id.get(run.job.id)) if run.executor else []
+        if isinstance(request, LoadStep):
+            return await self._steps.serve_request(run.user, request)
         if not isinstance(request, ReadRemote):
             await files.serve_write(spec, request)
             return []

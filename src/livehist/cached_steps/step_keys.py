@@ -1,0 +1,174 @@
+"""Hashes a function with everything that it refers to. Unlike a bundle, this ignores the rest of its file."""
+
+import dis
+import functools
+import importlib
+import sys
+from collections.abc import Callable, Collection, Sequence
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import awkward as ak
+import cloudpickle
+import xxhash
+
+from livehist.model.failures import is_analysis_file
+from livehist.shipping.cache_entries import Call, list_cache_entries
+from livehist.shipping.local_modules import iter_code_objects, iter_imports
+from livehist.shipping.pickling import CachedFunction, is_importable
+from livehist.shipping.value_digests import list_members
+
+MAX_NESTED_FIELD_COUNT = 200
+_REFLECTING_GLOBALS = frozenset({"eval", "exec", "globals", "__import__", "numexpr"})
+_REFLECTING_NAMES = frozenset({"import_module", "modules", "query", "f_globals", "__subclasses__"})
+_HEAP_TYPE_FLAG = 1 << 9
+
+
+class CodeContext(NamedTuple):
+    """`directories` differ between queries. `code_digest` covers the whole analysis, for a step that uses reflection.
+
+    `list_modified_entries` returns the entries of a `functools.cache` that differ from a new call's result.
+    """
+
+    directories: Sequence[str]
+    shipped_names: Collection[str]
+    code_digest: bytes
+    list_modified_entries: Callable[[Any], list[tuple[Call, bytes]]]
+
+
+@functools.cache
+def _is_library_module(name: object) -> bool:
+    if name == "__main__" or (module := sys.modules.get(str(name))) is None:
+        return False
+    path = vars(module).get("__file__") or next(iter(vars(module).get("__path__", ())), None)
+    return not is_analysis_file(path) if path else vars(module).get("__spec__") is not None
+
+
+def _is_library_object(value: Any) -> bool:
+    return _is_library_module(getattr(value, "__module__", None)) and is_importable(value)
+
+
+@functools.lru_cache(8192)
+def _list_global_names(code: CodeType) -> list[str]:
+    instructions = (item for part in iter_code_objects(code) for item in dis.get_instructions(part))
+    return sorted({item.argval for item in instructions if item.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
+
+
+def list_user_behaviors(behavior: Any) -> list[tuple[str, Any]]:
+    """An array's methods are the user's code, although no function names them."""
+    modules = ((key, item, getattr(getattr(item, "func", item), "__module__", None)) for key, item in behavior.items())
+    return [(ascii(key), item) for key, item, name in modules if name and not _is_library_module(name)]
+
+
+class _HashWriter:
+    def __init__(self) -> None:
+        self.hasher = xxhash.xxh3_128()
+
+    def write(self, content: Any) -> None:
+        self.hasher.update(content)
+
+
+class StepHasher(cloudpickle.Pickler):
+    """Pickles into a hash. `user_classes` receives the classes that it has described by their members."""
+
+    def __init__(self, context: CodeContext) -> None:
+        self.user_classes: list[type] = []
+        self._context = context
+        self._writer = _HashWriter()
+        super().__init__(self._writer, protocol=5)
+
+    def compute_digest(self, value: Any) -> bytes:
+        """Raise if `value` refers to anything whose state cannot be read."""
+        self.dump(value)
+        return self._writer.hasher.digest()
+
+    def persistent_id(self, value: Any) -> bytes | None:
+        """A pickle would otherwise depend on which equal strings are one object."""
+        if type(value) is not str:
+            return None
+        for directory in self._context.directories if "/" in value else ():
+            value = value.replace(directory, "\0")
+        return bytes(value.encode(errors="surrogatepass"))
+
+    def reducer_override(self, value: Any) -> Any:
+        parts = self._list_parts(value)
+        return NotImplemented if parts is None else (list, (), parts)  # As a state, they may refer to `value`.
+
+    def _list_parts(self, value: Any) -> list[Any] | None:
+        if isinstance(value, ModuleType):
+            return [value.__name__, None if _is_library_module(value.__name__) else list_members(value)]
+        if isinstance(value, CodeType):
+            signature = value.co_argcount, value.co_posonlyargcount, value.co_kwonlyargcount, value.co_flags
+            names = value.co_name, value.co_names, value.co_varnames, value.co_freevars, value.co_cellvars
+            return [value.co_code, value.co_exceptiontable, list(value.co_consts), ascii((signature, names))]
+        if isinstance(value, functools.cached_property):
+            return [value.func]
+        if isinstance(value, ak.Array) and len(value.fields) > MAX_NESTED_FIELD_COUNT:
+            raise ValueError("events must be an argument of their own, not part of another value")
+        if not callable(value) or value is list:
+            return None
+        if _is_library_object(value) or (isinstance(value, type) and not value.__flags__ & _HEAP_TYPE_FLAG):
+            return [value.__module__, getattr(value, "__qualname__", None) or value.__name__]
+        if isinstance(value, type):
+            self.user_classes.append(value)
+            members = {name: item for name, item in list_members(value).items() if name != "_abc_impl"}
+            return [value.__qualname__, type(value), value.__bases__, members]
+        if isinstance(value, FunctionType):
+            return self._list_function_parts(value)
+        if "__wrapped__" in getattr(value, "__dict__", ()) and _is_library_module(type(value).__module__):
+            return self._list_wrapper_parts(value)
+        return None
+
+    def _list_function_parts(self, function: FunctionType) -> list[Any]:
+        code, variables = function.__code__, function.__globals__
+        parts = [code, [cell.cell_contents for cell in function.__closure__ or ()], list_members(function)]
+        if _is_library_module(name := variables.get("__name__")) and vars(sys.modules[name]) is variables:  # type: ignore[index]
+            return parts
+        names = _list_global_names(code)
+        imported_names = sorted(iter_imports(code, variables.get("__package__")))
+        shipped_names = [name for name in imported_names if name in self._context.shipped_names]
+        attribute_names = {name for item in iter_code_objects(code) for name in item.co_names}
+        is_reflecting = _REFLECTING_GLOBALS.intersection(names) or _REFLECTING_NAMES & attribute_names
+        return [
+            *parts,
+            {name: variables[name] for name in names if name in variables},
+            list(map(importlib.import_module, shipped_names)),
+            self._context.code_digest if is_reflecting else None,
+        ]
+
+    def _list_wrapper_parts(self, wrapper: Any) -> list[Any]:
+        """Of `functools.cache` and of numba, whose compiled signatures count only if it compiles no others."""
+        parts = [type(wrapper).__name__, wrapper.__wrapped__, list_members(wrapper)]
+        if isinstance(wrapper, CachedFunction):
+            return [*parts, self._context.list_modified_entries(wrapper)]
+        if not type(wrapper).__module__.startswith(("numba.", "livehist.")):
+            return [*parts, vars(wrapper)]
+        dispatcher = getattr(wrapper, "_dispatcher", wrapper)
+        is_fixed = not getattr(wrapper, "_can_compile", True) or getattr(wrapper, "_frozen", False)
+        signatures = list(dispatcher.overloads) if is_fixed else None
+        return [*parts, ascii((dispatcher.targetoptions, dispatcher.locals, signatures))]
+
+
+class CacheComparison:
+    """A script can modify what a `functools.cache` function has returned, and every later call then returns that."""
+
+    def __init__(self, compute_digest: Callable[[Any], bytes]) -> None:
+        self._compute_digest = compute_digest
+        self._new_digests: dict[tuple[Any, Call], bytes | None] = {}
+
+    def list_modified_entries(self, function: Any) -> list[tuple[Call, bytes]]:
+        """A result that cannot be hashed, such as an inference session, counts as unmodified."""
+        modified = []
+        for call, result in list_cache_entries(function):
+            if self._new_digests.get((function, call), b"") is None:
+                continue
+            try:
+                digest = self._compute_digest(result)
+            except Exception:
+                self._new_digests[function, call] = None
+                continue
+            if (function, call) not in self._new_digests:
+                new_result = function.__wrapped__(*call.arguments, **dict(call.keywords))
+                self._new_digests[function, call] = self._compute_digest(new_result)
+            modified += [(call, digest)] if digest != self._new_digests[function, call] else []
+        return modified
