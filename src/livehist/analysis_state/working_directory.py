@@ -1,6 +1,7 @@
 """An executor's private working directory, which is deleted with it."""
 
 import functools
+import linecache
 import os
 import posix
 from collections.abc import Callable, Iterator
@@ -51,6 +52,10 @@ class WorkingDirectory:
 
     def enter_directory(self) -> None:
         os.chdir(self.path)
+        # numba caches the source of what it compiles by relative path, which `pdb` would look for in this directory.
+        for name, entry in list(linecache.cache.items()):
+            if len(entry) == 4 and entry[1] is not None and not os.path.isabs(entry[3]):
+                del linecache.cache[name]
 
     def clear_subdirectory(self, name: str) -> None:
         """Create the directory `name`, or delete its files. An analysis may create its subdirectories only once."""

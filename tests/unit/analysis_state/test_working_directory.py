@@ -1,14 +1,17 @@
 """Files that an analysis reads or writes outside its bundle."""
 
 import contextlib
+import linecache
 import runpy
 import tempfile
 from pathlib import Path
 
 import pytest
 
+from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.errors import QueryFailedError
 from livehist.shipping.bundle import build_bundle
+from livehist.shipping.query_environment import QueryEnvironment
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -170,3 +173,12 @@ def test_script_in_the_working_directory_may_compile_and_inspect_its_functions(p
         """,
     )
     assert project.compute_outputs(runpy.run_path("script.py", run_name="__main__")["process"]) == [10, "process"] * 3
+
+
+def test_source_that_numba_cached_by_a_relative_path_is_forgotten(project, tmp_path):
+    """Otherwise pdb looks for that path in the new directory, and the analysis is refused."""
+    project.write_file("kernels.py", "pass")
+    assert linecache.getlines("kernels.py")
+    (files_directory := tmp_path / "files").mkdir()
+    WorkingDirectory(tmp_path / "work", files_directory, QueryEnvironment()).enter_directory()
+    assert "kernels.py" not in linecache.cache
