@@ -13,6 +13,7 @@ import tempfile
 import threading
 import time
 import urllib.parse
+import zlib
 from pathlib import Path
 
 import pytest
@@ -38,6 +39,12 @@ class _RangeHandler(http.server.BaseHTTPRequestHandler):
             self.send_content(fault or 404, {}, b"")
         else:
             self.send_range(path, is_truncated=fault == "truncate")
+
+    def do_HEAD(self):
+        content = (self.server.directory / urllib.parse.unquote(self.path[1:])).read_bytes()
+        self.send_content(
+            200, {"Digest": f"ADLER32={zlib.adler32(content):08X}"} if self.server.sends_digest else {}, b""
+        )
 
     def send_range(self, path, is_truncated):
         ranges = [(int(first), int(last)) for first, last in re.findall(r"(\d+)-(\d+)", self.headers["Range"])]
@@ -81,7 +88,7 @@ class HttpsServer(http.server.ThreadingHTTPServer):
         self.redirect_path = lambda path: None
         self.edit_response = lambda status, headers, body: (status, headers, body)
         self.response_sizes = []
-        self.sends_modification_time = True
+        self.sends_modification_time = self.sends_digest = True
         self.stopped = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 

@@ -158,3 +158,28 @@ def test_storage_outage_ends_the_query_as_incomplete_and_it_resumes(cluster, dir
     assert sum(item.stop - item.start for item in query.get_view().missing) == len(VALUES)
     query.resume()
     assert query.result(timeout=120).outputs == VALUES.sum()
+
+
+def count_events(events):
+    return len(events)
+
+
+def test_second_query_on_an_unregistered_url_reuses_its_scan_until_the_file_changes(cluster, server, monkeypatch):
+    def add_etag(status, headers, body):
+        return status, headers | {"ETag": f'"{path.stat().st_mtime}"'}, body
+
+    path, client = write_file(server.directory / "repeated.root"), cluster.connect()
+    monkeypatch.setattr(server, "edit_response", add_etag)
+    for is_reused in (False, True, False):
+        server.response_sizes.clear()
+        assert client.submit(count_events, f"{server.url}/repeated.root").result(120).outputs == len(VALUES)
+        assert (sum(server.response_sizes) < path.stat().st_size / 4) == is_reused
+        if is_reused:
+            os.utime(path, (1.1e9, 1.1e9))
+
+
+def test_scan_outlasts_errors_for_one_file(cluster, server, monkeypatch):
+    write_file(server.directory / "flaky.root")
+    monkeypatch.setattr(server, "faults", [503] * 7)
+    assert cluster.connect().register_dataset("flaky", f"{server.url}/flaky.root").event_count == len(VALUES)
+    assert not server.faults

@@ -228,7 +228,8 @@ class ClusterScan:
         self, descriptions: dict[str, Descriptions], listings: Mapping[str, Listing], url_cache: UrlCache
     ) -> None:
         uncompared = await run_gil_bound(list_uncompared_files, descriptions)
-        for root, hashed in (await self._describe_files(uncompared, listings, ScanDepth.CONTENT, url_cache)).items():
+        depth = ScanDepth.COMPARED_CONTENT
+        for root, hashed in (await self._describe_files(uncompared, listings, depth, url_cache)).items():
             names = {name for name, _ in uncompared[root]}
             descriptions[root].files = [file for file in descriptions[root].files if file.name not in names]
             descriptions[root].extend(hashed)

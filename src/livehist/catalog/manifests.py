@@ -9,7 +9,13 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from livehist.errors import RegistrationError
-from livehist.events.identity import awaits_hashing, drop_stamp_revision, has_content_revision, have_conflict
+from livehist.events.identity import (
+    awaits_hashing,
+    drop_stamp_revision,
+    get_checksum_scope,
+    has_content_revision,
+    have_conflict,
+)
 from livehist.model.catalog_messages import EXTERNAL_ROOT, Descriptions, Listing
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.urls import strip_credentials
@@ -119,14 +125,21 @@ def omit_unreadable_files(
 
 
 def list_uncompared_files(descriptions_by_root: Mapping[str, Descriptions]) -> dict[str, list[tuple[str, str]]]:
-    """Return, by root, each unhashed (logical name, tree) that may be a replica or a duplicate of another file."""
-    counts = Counter(file.fingerprint for item in descriptions_by_root.values() for file in item.files)
+    """Return, by root, each unhashed (logical name, tree) that may be a replica or a duplicate of another file.
+
+    Files that all have their storage's checksum, of one algorithm, are compared by that.
+    """
+    files = [file for item in descriptions_by_root.values() for file in item.files]
+    counts = Counter(file.fingerprint for file in files)
+    scope_counts = Counter((file.fingerprint, get_checksum_scope(file.revisions)) for file in files)
+
+    def needs_hash(file: FileRecord) -> bool:
+        if scope := get_checksum_scope(file.revisions):
+            return scope_counts[file.fingerprint, scope] < counts[file.fingerprint]
+        return counts[file.fingerprint] > 1 and awaits_hashing(file.revisions)
+
     return {
-        root: [
-            (file.name, file.tree)
-            for file in item.files
-            if counts[file.fingerprint] > 1 and awaits_hashing(file.revisions)
-        ]
+        root: [(file.name, file.tree) for file in item.files if needs_hash(file)]
         for root, item in descriptions_by_root.items()
     }
 

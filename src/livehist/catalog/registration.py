@@ -227,11 +227,12 @@ class Registrar:
             matches = enumerate(item.pattern for item in patterns)
             resolution = Resolution(await run_gil_bound(index_matches, len(patterns), matches, files), [])
         else:
-            with self._catalog.url_indexes.open_cache() as url_cache:
+            urls = ((item.pattern, item.tree) for item in patterns)
+            with self._catalog.url_indexes.open_recent_cache(urls) as url_cache:
                 files, resolution = await scan.resolve_files(
                     patterns, self._catalog.known_roots, url_cache, request.skips_unreadable
                 )
-                self._catalog.url_indexes.expire_table(await self._catalog.url_indexes.store_table(url_cache, files))
+                await self._catalog.url_indexes.retain_scans(url_cache, files)
         info = await self._catalog.add_unregistered_dataset(name, user, files, origin)
         return Reply(Datasets([info]), [await run_gil_bound(encode, resolution)])
 

@@ -7,8 +7,10 @@ cache: an executor that lacks it parses the file and, if its record has a conten
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
+
+from cachetools import TTLCache
 
 from livehist.catalog.friends import list_with_friends
 from livehist.errors import UnavailableError
@@ -18,6 +20,7 @@ from livehist.storage.blobs.replication import ReplicatedBlobStore
 
 MAX_CONCURRENT_WRITES = 32  # Each needs a connection to every other master.
 RETENTION_SECONDS = 3600.0  # Of a table that no catalog entry has, for the queries that still read its files.
+MAX_RECENT_SCANS = 100_000
 
 IndexTable = dict[str, str]  # The name of the blob for each digest.
 
@@ -37,6 +40,8 @@ class UrlIndexes:
         self._blobs = blobs
         self._stored_tables: dict[str, IndexTable] = {}
         self._open_tables: dict[int, IndexTable] = {}
+        # The last scan of each unregistered (URL, tree), and the blob of its index, which a stored table retains.
+        self._recent_scans = TTLCache[tuple[str, str], tuple[FileRecord, str]](MAX_RECENT_SCANS, RETENTION_SECONDS / 2)
         self._write_permits = asyncio.Semaphore(MAX_CONCURRENT_WRITES)
 
     async def load_table(self, table_blob: str) -> None:
@@ -58,6 +63,21 @@ class UrlIndexes:
             yield UrlCache(known_files, functools.partial(self._add_index, table), table)
         finally:
             del self._open_tables[id(table)]
+
+    @contextlib.contextmanager
+    def open_recent_cache(self, urls: Iterable[tuple[str, str]]) -> Iterator[UrlCache]:
+        """Like `open_cache`, but start from the recent scans of these (URL, tree)."""
+        scans = {key: scan for key in urls if (scan := self._recent_scans.get(key))}
+        with self.open_cache() as cache:
+            cache.table.update((file.index_digest, blob) for file, blob in scans.values())
+            yield cache._replace(known_files={key: file for key, (file, _) in scans.items()})
+
+    async def retain_scans(self, cache: UrlCache, files: Sequence[FileRecord]) -> None:
+        """Keep the indexes of unregistered `files` for their query, and for further ones."""
+        self.expire_table(await self.store_table(cache, files))
+        for file in files:
+            if file.index_digest in cache.table:
+                self._recent_scans[file.replicas[0], file.tree] = file, cache.table[file.index_digest]
 
     async def _add_index(self, table: IndexTable, digest: str, content: bytes) -> None:
         async with self._write_permits:

@@ -20,7 +20,7 @@ from livehist.errors import InvalidRequestError
 from livehist.file_service.patterns import is_literal_match
 from livehist.model.codec import encode
 from livehist.model.files import FilePattern, FileRecord, is_url
-from livehist.model.urls import split_parameters
+from livehist.model.urls import has_wildcards, split_parameters, strip_credentials
 from livehist.model.view import EventRange
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
@@ -79,6 +79,23 @@ def _check_file_uuid(item: WorkItem, file: FileRecord) -> None:
         raise InvalidRequestError(f"{file.name} is not the file that its work items were made from; preprocess again")
 
 
+def _drop_later_urls(client: "Client", datasets: Mapping[str, DatasetSpec], max_events: int) -> dict[str, DatasetSpec]:
+    """Shorten each list of URLs to a start, in the order of names, that has `max_events`. Later scans reuse these."""
+    result, file_count = dict(datasets), 1
+    remaining = {
+        name: sorted(item.patterns, key=lambda item: strip_credentials(item.pattern))
+        for name, item in datasets.items()
+        if all(is_url(pattern.pattern) and not has_wildcards(pattern.pattern) for pattern in item.patterns)
+    }
+    while remaining := {name: patterns for name, patterns in remaining.items() if len(patterns) > 2 * file_count}:
+        starts = {name: DatasetSpec(patterns[:file_count], {}) for name, patterns in remaining.items()}
+        for name, item in client.resolve_datasets(starts, skips_unreadable=True).items():
+            if sum(file.entry_count for file in item.files) >= max_events:
+                result[name] = datasets[name]._replace(patterns=remaining.pop(name)[:file_count])
+        file_count *= 4
+    return result
+
+
 class Fileset:
     """`work_items` is None unless the caller gave work items. `scan_files` sets the other attributes.
 
@@ -100,8 +117,10 @@ class Fileset:
         datasets = parse_runner_fileset(source, treename).items()
         return cls({name: item._replace(patterns=item.patterns[:max_pattern_count]) for name, item in datasets})
 
-    def scan_files(self, client: "Client", skipped_classes: ExceptionClasses) -> None:
-        """Find the files, and omit those with errors of `skipped_classes`."""
+    def scan_files(self, client: "Client", skipped_classes: ExceptionClasses, max_events: int | None = None) -> None:
+        """Find the files, except those with errors of `skipped_classes`, and the URLs after the first `max_events`."""
+        if max_events is not None:
+            self._datasets = _drop_later_urls(client, self._datasets, max_events)
         datasets = {
             name: DatasetSpec(list(map(_resolve_pattern, patterns)), _select_plain_metadata(name, metadata))
             for name, (patterns, metadata, _) in self._datasets.items()

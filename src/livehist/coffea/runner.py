@@ -36,6 +36,8 @@ IGNORED_OPTIONS = frozenset(
     {"pre_executor", "metadata_cache", "xrootdtimeout", "processor_compression", "checkpointer", "cachestrategy"}
 )
 
+_SELECTION_OPTIONS = frozenset({"entries", "fraction", "max_events", "sample"})
+
 ReportView = Callable[[View], None]
 
 
@@ -189,7 +191,9 @@ class Runner:
         trace: object = None,
     ) -> ProcessorQuery:
         def scan_and_submit() -> ProcessorQuery:
-            inputs.scan_files(self.executor, self._skipped_classes)
+            is_prefix = inputs.work_items is None and _SELECTION_OPTIONS.isdisjoint(self._query_options)
+            max_events = self.maxchunks * self.chunksize if is_prefix and self.maxchunks is not None else None
+            inputs.scan_files(self.executor, self._skipped_classes, max_events)
             analysis = ProcessorAnalysis(
                 processor_instance,
                 self.schema,

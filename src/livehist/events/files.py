@@ -19,6 +19,7 @@ def scan_file(
     index_directory: str | None,
     depth: ScanDepth,
     indexer: BuildIndex | None = None,
+    uses_checksum: bool = False,
 ) -> tuple[FileRecord, StoredIndex]:
     """Identify the file at `location` and store its basket index. With `indexer`, the file is not parsed."""
 
@@ -28,13 +29,15 @@ def scan_file(
     def read_boundaries(read_ranges: ReadRanges, size: int) -> tuple[int, ...]:
         return read_cluster_boundaries(SourceFile(read_ranges, size, strip_credentials(location)), tree)
 
+    defers_index = depth <= ScanDepth.REFRESH or (uses_checksum and depth is ScanDepth.CONTENT)
     source = FileSource(
         location,
         tree,
         index_directory,
         depth=depth,
         build_index=indexer or index_file,
-        read_boundaries=read_boundaries if depth <= ScanDepth.REFRESH else None,
+        read_boundaries=read_boundaries if defers_index else None,
+        uses_checksum=uses_checksum,
     )
     source.close()
     boundaries = (source.identity.file_index or source.identity).cluster_boundaries

@@ -9,6 +9,7 @@ A revision changes with every modification. It is a scope followed by a digest, 
 | content  | every byte                    | every file, once it has been hashed                           |
 | baskets  | that, and the block checksums | a tree with baskets in other files, after its content revision |
 | stamp    | the stamp of a replica        | each replica of a large file, which may have been unhashed    |
+| checksum | the storage's own checksum    | a file under a root with `verifies_checksums`, first          |
 | URL      | the server's full stamp       | each URL in the oldest manifests, with that URL as scope      |
 """
 
@@ -33,6 +34,7 @@ _SCOPE_BYTES = 8
 _CONTENT_SCOPE = bytes(_SCOPE_BYTES)
 _BASKETS_SCOPE = b"baskets".ljust(_SCOPE_BYTES)
 _STAMP_SCOPE = b"stamp".ljust(_SCOPE_BYTES)
+_CHECKSUM_PREFIX = b"sum:"  # A hash of the algorithm completes the scope.
 
 
 def list_sampled_ranges(size: int) -> list[ByteRange]:
@@ -118,6 +120,15 @@ def compute_baskets_revision(content_revision: bytes, block_checksums: Buffer) -
 
 def compute_stamp_revision(stamp: bytes) -> bytes:
     return _STAMP_SCOPE + xxhash.xxh3_128_digest(stamp)
+
+
+def compute_checksum_revision(algorithm: str, value: str) -> bytes:
+    return _CHECKSUM_PREFIX + xxhash.xxh32_digest(algorithm.encode()) + xxhash.xxh3_128_digest(value.encode())
+
+
+def get_checksum_scope(revisions: Sequence[bytes]) -> bytes:
+    """Return the scope of the storage's checksum if only that identifies the file, and otherwise no bytes."""
+    return revisions[0][:_SCOPE_BYTES] if len(revisions) == 1 and revisions[0].startswith(_CHECKSUM_PREFIX) else b""
 
 
 def drop_stamp_revision(file: FileRecord) -> FileRecord:

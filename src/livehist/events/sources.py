@@ -22,9 +22,11 @@ from livehist.events.identity import (
     ContentHasher,
     awaits_hashing,
     compute_baskets_revision,
+    compute_checksum_revision,
     compute_fingerprint,
     compute_stamp_revision,
     compute_url_revision,
+    get_checksum_scope,
     has_content_revision,
     have_conflict,
     is_content_revision,
@@ -48,7 +50,7 @@ ReadBoundaries = Callable[[ReadRanges, int], tuple[int, ...]]
 SMALL_FILE_BYTES = 16 << 20
 
 # A scan for a registration or refresh reads a file again wherever its stamp may hide a modification.
-REGISTRATION_DEPTHS = (ScanDepth.REFRESH, ScanDepth.CONTENT)
+REGISTRATION_DEPTHS = (ScanDepth.REFRESH, ScanDepth.CONTENT, ScanDepth.COMPARED_CONTENT)
 
 _MIRROR_OPEN_COUNT = 16
 _URL_READAHEAD_BYTES = 32 << 20
@@ -114,6 +116,8 @@ class FileSource:
     With `build_index`, a file without a valid index is indexed, unless `read_boundaries` suffices. It is hashed as
     `depth` or `expected` requires.
     `stored_index` is an encoded `StoredIndex` for a location that has no `index_directory`.
+    With `uses_checksum`, or if `expected` was registered so, the storage's checksum identifies the file. It is then
+    hashed only if it has been before, or if `depth` is beyond `CONTENT`.
     """
 
     read_cached_blocks: ReadCachedBlocks | None = None
@@ -132,6 +136,7 @@ class FileSource:
         build_index: BuildIndex | None = None,
         read_boundaries: ReadBoundaries | None = None,
         stored_index: Buffer = b"",
+        uses_checksum: bool = False,
     ) -> None:
         self.location = location if is_url(location) else os.path.abspath(location)
         self._public_location = strip_credentials(self.location)
@@ -141,11 +146,23 @@ class FileSource:
         revisions = expected.revisions if expected else ()
         candidates = list(filter(None, (decode_record(stored_index, StoredIndex), self._store.load())))
         self.handle = self._open_handle(revisions, candidates)
+        self._checksum_revision, self._relies_on_checksum = b"", False
         try:
             if expected is not None and expected.size != self.handle.size:
                 raise self._build_change_error(f"its size is {self.handle.size} bytes, expected {expected.size}")
             stored = max(candidates, key=lambda item: item.stamp == self.handle.stamp, default=None)
             needs_hash = has_content_revision(revisions) if expected else not self._can_defer_hashing()
+            if uses_checksum or get_checksum_scope(revisions):
+                self._checksum_revision = compute_checksum_revision(*get_backend(location).read_checksum(location))
+                is_hashed = stored and stored.stamp == self.handle.stamp and is_content_revision(stored.revision)
+                if expected or (depth <= ScanDepth.CONTENT and not is_hashed):
+                    self._store = IndexStore(f"{self.location} {self._checksum_revision.hex()}", tree, index_directory)
+                    self._relies_on_checksum, stored, needs_hash, depth = (
+                        True,
+                        self._store.load(),
+                        False,
+                        ScanDepth.HEADER,
+                    )
             self.identity = self._identify_file(
                 stored, build_index, read_boundaries, needs_hash or depth >= ScanDepth.CONTENT
             )
@@ -183,12 +200,18 @@ class FileSource:
 
     def list_revisions(self) -> tuple[bytes, ...]:
         """Return the revisions for a `FileRecord`. The stamp revision links it to the records from before hashing."""
-        stamp_revisions = (self._compute_stamp_revision(),) if self._can_defer_hashing() else ()
-        return (*stamp_revisions, *_list_hash_revisions(self.identity))
+        hash_revisions = _list_hash_revisions(self.identity)
+        has_stamp_revision = self._can_defer_hashing() and not self._relies_on_checksum
+        stamp_revisions = (self._compute_stamp_revision(),) if has_stamp_revision else ()
+        return (*filter(None, [self._checksum_revision]), *stamp_revisions, *hash_revisions)
 
     def _check_identity(self, expected: FileRecord) -> None:
         if has_content_revision(expected.revisions):
             revisions, difference = [self.identity.revision, *_list_hash_revisions(self.identity)], "content"
+        elif self._relies_on_checksum:
+            if (self._checksum_revision,) != expected.revisions:
+                raise self._build_change_error("its storage has another checksum")
+            revisions, difference = [], "content"
         else:
             revisions = [self._compute_stamp_revision(), compute_url_revision(self.location, self.handle)]
             difference = "timestamp or content"
@@ -198,6 +221,8 @@ class FileSource:
     def _needs_comparison(self, depth: ScanDepth) -> bool:
         """Return whether a scan must read the file again, although `identity` has its stamp."""
         handle, index = self.handle, self.identity.file_index
+        if self._relies_on_checksum:
+            return bool(index and index.external_files)
         if depth is ScanDepth.REPEATED_CONTENT:
             return True
         lacks_extents = bool(index and index.checksums and not index.extent_checksums)

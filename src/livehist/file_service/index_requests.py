@@ -3,7 +3,9 @@
 import asyncio
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
+from livehist.events.identity import get_checksum_scope
 from livehist.file_service.scanner_pool import DescribeTask, ScannerPool, TaskResult
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.derived import is_derived_root
@@ -26,6 +28,7 @@ class IndexRequests:
             return
         key = root.name, file.name, file.content_key
         if (task := self._tasks.get(key)) is None:
+            root = replace(root, verifies_checksums=bool(get_checksum_scope(file.revisions)))  # As it was registered.
             scan = self._scanners.run_task(DescribeTask(root, file.name, file.tree, ScanDepth.INDEX))
             task = self._tasks[key] = asyncio.create_task(scan)
         await asyncio.wait([task], timeout=MAX_WAIT_SECONDS)

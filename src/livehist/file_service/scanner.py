@@ -17,10 +17,10 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
-from livehist.events.backends.interface import get_backend
+from livehist.events.backends.interface import FileHandle, get_backend
 from livehist.events.backends.retries import StorageOutageError
 from livehist.events.files import scan_file
-from livehist.events.identity import has_content_revision, is_hash_revision
+from livehist.events.identity import compute_fingerprint, has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
 from livehist.events.index.store import IndexStore, encode_record
 from livehist.events.listing import join_location
@@ -37,6 +37,19 @@ _BACKGROUND_NICE_INCREMENT = 19
 _STAMP_PREFIX = b"%d.1 " % INTERPRETATION_VERSION
 
 
+def _is_unchanged(handle: FileHandle, file: FileRecord, depth: ScanDepth) -> bool:
+    """A query on unregistered files expects their present content, so there a reused scan needs more than a stamp."""
+    if _STAMP_PREFIX + handle.stamp != file.stamp or handle.stamp_valid_from == math.inf:
+        return False
+    if depth is not ScanDepth.HEADER:
+        return True
+    if has_content_revision(file.revisions) and (
+        handle.has_weak_stamp or sum(map(is_hash_revision, file.revisions)) > 1
+    ):
+        return False  # A new scan would compare every byte.
+    return compute_fingerprint(handle) == file.fingerprint
+
+
 def _describe_url(task: DescribeTask) -> TaskResult:
     """A URL under no storage root has no index directory, so the catalog stores its stamp and its index."""
     url, known_file, depth = task.name, task.known_file, max(task.depth, ScanDepth.INDEX)
@@ -45,7 +58,7 @@ def _describe_url(task: DescribeTask) -> TaskResult:
             has_basket_files = sum(map(is_hash_revision, known_file.revisions)) > 1
             if task.depth in REGISTRATION_DEPTHS and (handle.has_weak_stamp or has_basket_files):
                 depth = ScanDepth.CONTENT
-            elif _STAMP_PREFIX + handle.stamp == known_file.stamp and handle.stamp_valid_from < math.inf:
+            elif _is_unchanged(handle, known_file, task.depth):
                 return TaskResult(file=known_file)
     file, stored = scan_file(url, url, task.tree, None, depth)
     return TaskResult(
@@ -74,7 +87,9 @@ def _describe_file(task: DescribeTask) -> TaskResult:
     index_directory, indexer = task.root.index_directory, None
     if is_derived_root(task.root.name):
         indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory), task.known_file)
-    return TaskResult(file=scan_file(location, task.name, task.tree, index_directory, task.depth, indexer)[0])
+    uses_checksum = task.root.verifies_checksums
+    file, _ = scan_file(location, task.name, task.tree, index_directory, task.depth, indexer, uses_checksum)
+    return TaskResult(file=file)
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:

@@ -59,7 +59,8 @@ class ScannerSlots:
     def select_slots(self, task: ListTask | DescribeTask) -> asyncio.Semaphore:
         if isinstance(task, ListTask):
             return self._long_task_slots
-        if task.depth >= ScanDepth.CONTENT:
+        uses_checksum = task.root is not None and task.root.verifies_checksums
+        if task.depth > ScanDepth.CONTENT or (task.depth is ScanDepth.CONTENT and not uses_checksum):
             return self._background_slots if task.depth is ScanDepth.BACKGROUND_CONTENT else self._long_task_slots
         return self._url_root_metadata_slots if task.root and is_url(task.root.location) else self._metadata_slots
 

@@ -23,6 +23,7 @@ class ScanDepth(enum.IntEnum):
     CONTENT = 3  # Every byte, unless the file has been hashed at its current stamp and `REFRESH` trusts that.
     BACKGROUND_CONTENT = 4  # Every byte of an unhashed file, one file at a time per node, at the lowest priority.
     REPEATED_CONTENT = 5  # Every byte in any case. It never replaces a stored hash.
+    COMPARED_CONTENT = 6  # Like `CONTENT`, which under a root with `verifies_checksums` reads only metadata.
 
 
 class ListFiles(Message):

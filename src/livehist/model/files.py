@@ -26,6 +26,7 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     of an HTTP root that is neither under another root nor registered. The `sites` of a `LocalCluster` cannot declare
     it, so it is "inferred": a glob is accepted, with a warning, if the root has exactly the other roots' matches.
     `readers` are the users, besides the administrator, for whom nodes read a URL root with their credentials.
+    `verifies_checksums` declares that the storage detects corruption itself, so its checksums replace hashing.
     """
 
     name: str
@@ -34,8 +35,13 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     data_server_count: int | None = None
     has_only_replicas: bool | Literal["inferred"] = False
     readers: Readers | None = None
+    verifies_checksums: bool = False
 
     def __post_init__(self) -> None:
+        if self.verifies_checksums and not is_url(self.location):
+            raise InvalidRequestError(
+                f"storage root {self.name!r} cannot have verifies_checksums: only a server reports a file's checksum"
+            )
         if self.readers is not None and not is_url(self.location):
             raise InvalidRequestError(
                 f"storage root {self.name!r} cannot have readers: it is a directory, which any analysis can open"

@@ -378,7 +378,7 @@ def test_https_requests_many_ranges_at_once_if_the_server_can(https_server, edit
     assert edit_ranges or len(https_server.paths) == 1
 
 
-@pytest.mark.parametrize("status", [200, 400, 416, 501])
+@pytest.mark.parametrize("status", [200, 400, 416, 500, 501])
 def test_https_server_may_refuse_several_ranges(https_server, status):
     https_server.edit_response = lambda *response: response if "Content-Range" in response[1] else (status, {}, b"no")
     handle, expected = open_random_file(https_server)

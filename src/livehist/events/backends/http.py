@@ -1,9 +1,11 @@
 """Files at HTTP and WebDAV URLs, read with range requests."""
 
+import base64
 import contextlib
 import functools
 import itertools
 import re
+import time
 from collections.abc import Sequence
 from operator import itemgetter
 from urllib.parse import urlsplit
@@ -15,9 +17,10 @@ from livehist.events.backends.http_requests import (
     NotFoundError,
     RangeResponse,
     Target,
+    request_digests,
     request_ranges,
 )
-from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
+from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError, build_checksum_error
 from livehist.events.backends.retries import Attempt, TransientError, call_with_retries
 from livehist.events.backends.threads import map_concurrently
 from livehist.model.codec import Buffer
@@ -31,7 +34,18 @@ MAX_GAP_BYTES = 128 << 10  # Where each range needs a request of its own.
 
 _MIRROR_PROBE_COUNT = 32
 _MIRROR_ATTEMPT_COUNT = 256
-_single_range_servers: set[str] = set()  # Object stores answer several ranges with one, or with the whole file.
+# Object stores answer several ranges with one, with the whole file, or with an error. The value is when to try again.
+_single_range_servers: dict[str, float] = {}
+_multipart_servers: set[str] = set()
+_SINGLE_RANGE_SECONDS = 600.0
+
+
+def _supports_multipart(server: str) -> bool:
+    return time.monotonic() >= _single_range_servers.get(server, 0.0)
+
+
+def _build_origin(url: str) -> Target:
+    return Target(re.sub("^dav", "http", url))
 
 
 class HttpFile:
@@ -41,10 +55,10 @@ class HttpFile:
 
     def __init__(self, url: str, allows_replaced: bool = False) -> None:
         self._url = url
-        self._origin = self._target = Target(re.sub("^dav", "http", url))
+        self._origin = self._target = _build_origin(url)
         self._has_reused_target = self._has_unusable_targets = False
         self.stamp = b""
-        _, self.size, self.stamp, self.full_stamp, self.stamp_valid_from, self._target = self._fetch_ranges([(0, 1)])
+        _, self.size, self.stamp, self.full_stamp, self.stamp_valid_from, self._target = self._fetch_range((0, 1))
         self.has_weak_stamp = self.stamp.partition(b" ")[2].startswith((b"None ", b"W/"))  # It has no strong ETag.
 
     def _request_ranges(self, ranges: Sequence[ByteRange], attempt: Attempt) -> RangeResponse:
@@ -60,18 +74,26 @@ class HttpFile:
             self._target = response.target
         return response
 
-    def _fetch_ranges(self, ranges: Sequence[ByteRange]) -> RangeResponse:
-        byte_count = sum(map(itemgetter(1), ranges))
-        return call_with_retries(functools.partial(self._request_ranges, ranges), self._url, byte_count)
+    def _request_batch(self, server: str, ranges: Sequence[ByteRange], attempt: Attempt) -> RangeResponse | None:
+        """Return None after an error that may be the server's way to refuse several ranges."""
+        try:
+            return self._request_ranges(ranges, attempt)
+        except TransientError:
+            if server in _multipart_servers:
+                raise
+        return None
+
+    def _fetch_range(self, byte_range: ByteRange) -> RangeResponse:
+        return call_with_retries(functools.partial(self._request_ranges, [byte_range]), self._url, byte_range[1])
 
     def _is_stamp_available(self) -> bool:
         """A modification replaces the old stamp permanently, whereas mirrors alternate theirs."""
-        return any(self._fetch_ranges([(0, 1)]).stamp == self.stamp for _ in range(_MIRROR_PROBE_COUNT))
+        return any(self._fetch_range((0, 1)).stamp == self.stamp for _ in range(_MIRROR_PROBE_COUNT))
 
     def _fetch_prefix(self, byte_range: ByteRange) -> Part:
         """Mirrors may differ in their content, so only the one that was opened may answer."""
         for attempt in range(_MIRROR_ATTEMPT_COUNT):
-            if (response := self._fetch_ranges([byte_range])).stamp == self.stamp:
+            if (response := self._fetch_range(byte_range)).stamp == self.stamp:
                 return response.parts[0]
             if not attempt and not self._is_stamp_available():
                 break
@@ -87,21 +109,24 @@ class HttpFile:
     def _read_batch(self, ranges: list[ByteRange]) -> list[Part]:
         """Whatever is wrong with the response to several ranges, requests for single ones overcome or report it."""
         server, lacks_multipart = urlsplit(self._target.url).netloc, False
-        if len(ranges) > 1 and server not in _single_range_servers:
-            response = self._fetch_ranges(ranges)
-            if response.stamp == self.stamp and (buffers := extract_ranges(response.parts, ranges)) is not None:
+        if len(ranges) > 1 and _supports_multipart(server):
+            byte_count = sum(map(itemgetter(1), ranges))
+            response = call_with_retries(functools.partial(self._request_batch, server, ranges), self._url, byte_count)
+            parts = response.parts if response and response.stamp == self.stamp else []
+            if (buffers := extract_ranges(parts, ranges)) is not None:
+                _multipart_servers.add(server)
                 return list(zip(map(itemgetter(0), ranges), buffers, strict=True))
-            lacks_multipart = not response.parts or response.stamp != self.stamp
+            lacks_multipart = not parts and server not in _multipart_servers
         requests = coalesce_ranges(ranges, MAX_GAP_BYTES, MAX_REQUEST_BYTES)
         parts = list(itertools.chain(*map_concurrently(self._read_range, requests, MAX_CONNECTION_COUNT)))
         if lacks_multipart:
-            _single_range_servers.add(server)
+            _single_range_servers[server] = time.monotonic() + _SINGLE_RANGE_SECONDS
         return parts
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         requests = coalesce_ranges(ranges, MAX_PART_GAP_BYTES, MAX_REQUEST_BYTES)
         batches = batch_ranges(requests, MAX_RANGE_COUNT, MAX_REQUEST_BYTES)
-        if urlsplit(self._target.url).netloc in _single_range_servers:
+        if not _supports_multipart(urlsplit(self._target.url).netloc):
             batches = [requests]
         parts = list(itertools.chain(*map_concurrently(self._read_batch, batches, MAX_CONCURRENT_BATCH_COUNT)))
         return assemble_ranges(requests, parts, ranges)
@@ -111,6 +136,16 @@ class HttpFile:
 
 
 open_file = HttpFile
+
+
+def read_checksum(location: str) -> tuple[str, str]:
+    origin = _build_origin(location)
+    digests = call_with_retries(lambda attempt: request_digests(location, origin, attempt.timeout), location)
+    if "adler32" in digests:
+        return "adler32", digests["adler32"].lower().lstrip("0")
+    with contextlib.suppress(KeyError, ValueError):
+        return "md5", base64.b64decode(digests["md5"], validate=True).hex().lstrip("0")
+    raise build_checksum_error(location)
 
 
 def is_file(location: str, data_server_count: int | None = None) -> bool:

@@ -9,7 +9,7 @@ import re
 import ssl
 import time
 import urllib.parse
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -163,6 +163,22 @@ def _receive_parts(
     return _describe_response(target, response, file_sizes.pop() if len(file_sizes) == 1 else -1)._replace(parts=parts)
 
 
+@contextlib.contextmanager
+def _send_request(
+    method: str, url: str, target: Target, headers: dict[str, str], timeout: float
+) -> Iterator[urllib3.BaseHTTPResponse]:
+    headers |= build_authorization_headers(url) if target.is_authorized else {}
+    authority_directory = os.environ.get("X509_CERT_DIR") or _DEFAULT_AUTHORITY_DIRECTORY
+    pool = _get_pool(os.getpid(), authority_directory, *map(os.environ.get, ("SSL_CERT_FILE", "SSL_CERT_DIR")))
+    try:
+        with pool.request(
+            method, target.url, headers=headers, timeout=timeout, retries=_REDIRECTS_ONLY, preload_content=False
+        ) as response:
+            yield response
+    except urllib3.exceptions.HTTPError as error:
+        raise TransientError(str(error)) from error
+
+
 def request_ranges(
     url: str, target: Target, ranges: Sequence[ByteRange], stamp: bytes, timeout: float
 ) -> RangeResponse:
@@ -172,16 +188,16 @@ def request_ranges(
     """
     deadline = time.monotonic() + timeout
     headers = {"Range": "bytes=" + ",".join([f"{offset}-{offset + size - 1}" for offset, size in ranges])}
-    headers |= build_authorization_headers(url) if target.is_authorized else {}
-    authority_directory = os.environ.get("X509_CERT_DIR") or _DEFAULT_AUTHORITY_DIRECTORY
-    try:
-        with _get_pool(
-            os.getpid(), authority_directory, *map(os.environ.get, ("SSL_CERT_FILE", "SSL_CERT_DIR"))
-        ).request(
-            "GET", target.url, headers=headers, timeout=timeout, retries=_REDIRECTS_ONLY, preload_content=False
-        ) as response:
-            if len(ranges) == 1:
-                return _receive_range(url, target, response, ranges[0], stamp, deadline)
-            return _receive_parts(url, target, response, ranges, deadline)
-    except urllib3.exceptions.HTTPError as error:
-        raise TransientError(str(error)) from error
+    with _send_request("GET", url, target, headers, timeout) as response:
+        if len(ranges) == 1:
+            return _receive_range(url, target, response, ranges[0], stamp, deadline)
+        return _receive_parts(url, target, response, ranges, deadline)
+
+
+def request_digests(url: str, target: Target, timeout: float) -> dict[str, str]:
+    """Return the file's checksums by algorithm, as RFC 3230 encodes them."""
+    with _send_request("HEAD", url, target, {"Want-Digest": "adler32, md5;q=0.5"}, timeout) as response:
+        _check_status(url, response)
+        response.drain_conn()
+        items = (item.strip().partition("=") for item in response.headers.get("Digest", "").split(","))
+        return {algorithm.lower(): value for algorithm, _, value in items if value}

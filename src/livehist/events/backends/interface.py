@@ -57,11 +57,20 @@ class Backend(Protocol):
     def open_file(self, location: str, allows_replaced: bool = False) -> FileHandle:
         """With `allows_replaced`, the handle may be of a file that another has since replaced at `location`."""
 
+    def read_checksum(self, location: str) -> tuple[str, str]:
+        """Return the algorithm and the value of the checksum that the storage has for the file, in a canonical form."""
+
     def is_file(self, location: str, data_server_count: int | None = None) -> bool:
         """With `data_server_count`, a redirector's data servers are asked, and not its cache."""
 
     def list_directory(self, location: str, data_server_count: int | None) -> list[DirectoryEntry]:
         """Return the directory's entries, or none if it does not exist. Only a redirector needs the count."""
+
+
+def build_checksum_error(location: str) -> ReadError:
+    return ReadError(
+        f"the server has no checksum of {strip_credentials(location)}, but its root has verifies_checksums"
+    )
 
 
 def get_backend(location: str) -> Backend:

@@ -137,3 +137,7 @@ def list_directory(location: str, data_server_count: int | None) -> list[Directo
         return []
     except OSError as error:
         raise ReadError(f"cannot list {location}: {error.strerror}") from error
+
+
+def read_checksum(location: str) -> tuple[str, str]:
+    raise ReadError(f"{location} was registered by a checksum of its storage, which only a server can report")

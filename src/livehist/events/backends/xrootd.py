@@ -14,13 +14,19 @@ from typing import Any
 from XRootD.client.env import EnvPutInt
 from XRootD.client.file import File
 from XRootD.client.filesystem import FileSystem
-from XRootD.client.flags import DirListFlags, HostTypes, StatInfoFlags
+from XRootD.client.flags import DirListFlags, HostTypes, QueryCode, StatInfoFlags
 from XRootD.client.url import URL
 
 from livehist.errors import ReadError
 from livehist.events.backends.byte_ranges import Part, assemble_ranges, batch_ranges, coalesce_ranges
 from livehist.events.backends.credentials import add_login_name
-from livehist.events.backends.interface import AccessDeniedError, ByteRange, DirectoryEntry, StaleHandleError
+from livehist.events.backends.interface import (
+    AccessDeniedError,
+    ByteRange,
+    DirectoryEntry,
+    StaleHandleError,
+    build_checksum_error,
+)
 from livehist.events.backends.retries import Attempt, ServerError, TransientError, call_with_retries, compute_timeout
 from livehist.events.backends.threads import map_concurrently, start_call
 from livehist.model.codec import Buffer
@@ -45,6 +51,7 @@ _IS_CACHE = 0x80  # kXR_attrCache
 _IS_PROXY = 0x200  # kXR_attrProxy
 _NOT_AUTHORIZED = 3010  # kXR_NotAuthorized
 _NOT_FOUND = 3011  # kXR_NotFound
+_UNSUPPORTED = 3013  # kXR_Unsupported
 _PARTIAL_SUCCESS = 3  # suPartial
 _PREFER_HOST_NAMES = 256  # kXR_prefname: certificates name hosts, not addresses.
 
@@ -72,6 +79,8 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, timeo
     message = redact_message(status.message.strip(), url)
     if status.errno == _NOT_FOUND:
         raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
+    if status.errno == _UNSUPPORTED:
+        raise ReadError(f"cannot read {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED:
         raise AccessDeniedError(f"cannot read {strip_credentials(url)}: {message}")
     raise (ServerError if status.code == _ERROR_RESPONSE else TransientError)(message)
@@ -272,6 +281,18 @@ def _query_file_system(location: str, method_name: str, *arguments: object, pref
         )
     except _NotFoundError:
         return None
+
+
+def read_checksum(location: str) -> tuple[str, str]:
+    query, path = _open_file_system(url := URL(location)).query, url.path_with_params
+
+    def request_checksum(attempt: Attempt) -> Any:
+        return _call_server(location, query, QueryCode.CHECKSUM, path, timeout=attempt.timeout)
+
+    words = call_with_retries(request_checksum, location).rstrip(b"\0").decode(errors="replace").lower().split()
+    if len(words) != 2:
+        raise build_checksum_error(location)
+    return words[0], words[1].lstrip("0")
 
 
 def _is_directory(status: Any) -> bool:

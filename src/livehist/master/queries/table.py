@@ -48,7 +48,7 @@ from livehist.storage.blobs.replication import MAX_WRITES_PER_OWNER
 from livehist.storage.metadata.request_log import Commit
 from livehist.tasks import map_bounded, run_in_thread_if_large
 
-MAX_SUBMISSION_BYTES = 1024**2
+MAX_SUBMISSION_BYTES = 4 * 1024**2
 MAX_SKIPPED_FILE_LENGTH = 300  # Every commit stores these messages again.
 MAX_DEFINITION_BYTES = 5 * 1024**2  # It shares one commit with the query's state.
 MAX_CHECKED_BLOBS = 100_000
