@@ -16,7 +16,7 @@ import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from types import FrameType
-from typing import Any, ClassVar, NoReturn
+from typing import Any, BinaryIO, ClassVar, NoReturn
 
 from livehist.analysis_state.environment import MACHINE_VARIABLE
 from livehist.analysis_state.withheld_arguments import WithheldArguments
@@ -97,11 +97,17 @@ class WithheldInputGuard:
 
     current: ClassVar["WithheldInputGuard | None"] = None
 
-    def __init__(self, environment: QueryEnvironment, directory: WorkingDirectory, artifact: AnalysisArtifact) -> None:
+    def __init__(
+        self,
+        environment: QueryEnvironment,
+        directory: WorkingDirectory,
+        artifact: AnalysisArtifact,
+        open_pickle: Callable[[], BinaryIO],
+    ) -> None:
         self.directory = directory
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
         self._imported_modules = environment.imported_modules
-        self._pickled_analysis = artifact.pickled_analysis
+        self._open_pickle = open_pickle
         self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None
         self._compared_modules = artifact.expected_import.module_names
@@ -248,7 +254,7 @@ class WithheldInputGuard:
 
     @functools.cached_property
     def _mentioned_names(self) -> set[str]:
-        texts = [text for _, text, _ in pickletools.genops(self._pickled_analysis) if isinstance(text, str)]
+        texts = [text for _, text, _ in pickletools.genops(self._open_pickle().read()) if isinstance(text, str)]
         return self._find_variable_names("\n".join([*texts, *self.directory.iter_shipped_texts()]))
 
     def _find_variable_names(self, text: str) -> set[str]:

@@ -15,6 +15,7 @@ from livehist.model.queries import QueryInfo, QueryOptions
 
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
 INLINE_ARTIFACT_BYTES = 256 << 10
+UPLOAD_BATCH_BYTES = 64 << 20
 
 
 def build_submission(
@@ -49,10 +50,16 @@ def select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:
 def send_submission(
     connection: LeaderConnection, request: Submit, attached: dict[str, bytes], artifacts: Mapping[str, bytes]
 ) -> QueryInfo:
-    """`attached` is sent at once, and receives those of `artifacts` that the leader asks for."""
+    """`attached` is sent at once. Those of `artifacts` that the leader asks for follow in batches."""
+    batch: dict[str, bytes] = {}
     while True:
-        response = connection.call(request, [encode(attached)])
-        missing = response.message.digests if isinstance(response.message, MissingArtifacts) else []
-        if attached.keys() >= set(missing):
+        response = connection.call(request, [encode(attached | batch)])
+        if not isinstance(response.message, MissingArtifacts):
             return response.get_message(Queries).queries[0]
-        attached |= {digest: artifacts[digest] for digest in missing}
+        missing, byte_count = response.message.digests, 0
+        if sum(map(len, batch.values())) >= UPLOAD_BATCH_BYTES:  # The leader has kept it.
+            batch = {}
+        for digest in missing:
+            if byte_count < UPLOAD_BATCH_BYTES:
+                batch[digest] = artifacts[digest]
+                byte_count += len(artifacts[digest])

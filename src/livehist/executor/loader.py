@@ -1,6 +1,7 @@
 """The executor's side of code shipping: it loads the analysis once, and resets its state before each chunk."""
 
 import ast
+import functools
 import gc
 import importlib.util
 import linecache
@@ -39,7 +40,7 @@ from livehist.analysis_state.state_snapshot import StateOrigin, StateSnapshot
 from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.environment.pandas_options import set_changed_options
-from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY
+from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY, PIECES_DIRECTORY
 from livehist.executor.splitting import call_unmonitored
 from livehist.model.codec import decode
 from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
@@ -74,12 +75,13 @@ class AnalysisLoader:
         self._analysis: Any = None
         self.snapshot = StateSnapshot(library_objects)
         self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
+        self._open_pickle = functools.partial(self.artifact.open_pickle, code_directory / PIECES_DIRECTORY)
         self._working_directory = working_directory
         self._library_objects = library_objects
         self._import_hook = ImportHook(
             code_directory / FILES_DIRECTORY, self._observe_import, environment.module_layouts
         )
-        self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact)
+        self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact, self._open_pickle)
         directories = [code_directory / FILES_DIRECTORY, working_directory.path]
         self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_client_secret)
         self.function_caches = FunctionCaches(self._import_check, self.input_guard)
@@ -212,7 +214,7 @@ class AnalysisLoader:
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         unpickler = AnalysisUnpickler(
-            self.artifact.pickled_analysis, self._counts_booleans, self._set_orders, self._pickled_layouts
+            self._open_pickle(), self._counts_booleans, self._set_orders, self._pickled_layouts
         )
         compiled_keys = compute_current_keys()
         analysis = unpickler.load()

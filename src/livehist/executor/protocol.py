@@ -23,6 +23,7 @@ ANALYSIS_FILE = "analysis"
 ENVIRONMENT_FILE = "environment"
 FILES_DIRECTORY = "files"
 NUMBA_DIRECTORY = "numba"
+PIECES_DIRECTORY = "pieces"  # Of a large pickle, by digest.
 TEMPORARY_DIRECTORY = "tmp"
 
 # Each set of these that an analysis uses gets a template. Templates run unconfined, so they import nothing else.

@@ -203,7 +203,7 @@ class ClientService:
 
     async def _submit_query(self, request: messages.Submit, payload: Buffer, user: str) -> Reply:
         artifacts = decode(payload, dict[str, bytes])
-        if digests := await self._table.list_missing_artifacts(request, artifacts):
+        if digests := await self._table.list_missing_artifacts(request, artifacts, user):
             return Reply(messages.MissingArtifacts(digests))
         handler = functools.partial(self._resolve_and_submit, request, artifacts, user)
         await self._requests.execute_once(user, request, handler)

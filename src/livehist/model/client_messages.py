@@ -150,7 +150,8 @@ class Repetition(Struct, frozen=True):
 class Submit(Mutation):
     """The payload is an encoded `dict[str, bytes]` of artifacts by digest.
 
-    Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits.
+    Answered with `Queries`, or with `MissingArtifacts` if the master lacks some that the payload omits. It keeps
+    those of a large payload for the next request.
     The client chooses `query_id`: 16 random hexadecimal digits. `metadata_by_dataset` names the data sets, each with
     metadata that overrides the registered keys. `entries_digest` names an artifact in the payload that has an encoded
     `list[FileSelection]`. `manifest_by_dataset` has the manifest blob of each data set that is from `ResolveFiles`.

@@ -37,6 +37,8 @@ class Code(Struct, frozen=True):
     """A version of an analysis. Every digest is the hexadecimal SHA-256 of an artifact.
 
     `function_digest` names the pickled callable; `files` has (relative path, digest) of modules and data files.
+    A large file has an item for each piece, in order. `pickle_digests` name the pieces of a large callable.
+    `byte_count` is the total of the pieces and files.
     `hash_secret` is the client's, with which all executors run. Without it they have the hash seed 0.
     """
 
@@ -45,11 +47,15 @@ class Code(Struct, frozen=True):
     environment_digest: str | None = None
     requirements: Lock = ()
     hash_secret: Annotated[bytes, Meta(max_length=24)] = b""
+    pickle_digests: tuple[str, ...] = ()
+    byte_count: int = 0
 
     @property
     def digests(self) -> list[str]:
         environment_digests = [] if self.environment_digest is None else [self.environment_digest]
-        return sorted({self.function_digest, *environment_digests, *(digest for _, digest in self.files)})
+        return sorted(
+            {self.function_digest, *environment_digests, *self.pickle_digests, *(digest for _, digest in self.files)}
+        )
 
     def use_hash_seed_zero(self) -> "Code":
         """Return this code for executors that cannot get another secret. A client may have that seed too."""

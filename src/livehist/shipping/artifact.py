@@ -1,13 +1,17 @@
 """The stored form of an analysis."""
 
-from typing import NamedTuple
+import io
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
 from msgspec import Struct
 
-ANALYSIS_FORMAT_VERSION = 6
+from livehist.shipping.pieces import Segment, open_segments
+
+ANALYSIS_FORMAT_VERSION = 7
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
 # Earlier versions lack fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6)
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
 
@@ -70,7 +74,8 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     `source_lines` has, by file name and line number, the source of the code that is pickled by value.
     `assigned_constants` has, by module and name, the literals that the client assigned in modules, and
     `pandas_options` those of its calls of `pandas.set_option`. With `has_cache_entries`, `pickled_analysis` continues
-    with a second pickle: a list of `ClientCache`. `explicit_names` is from `ScriptCalls`.
+    with a second pickle: a list of `ClientCache`. `explicit_names` is from `ScriptCalls`. A large pickle is instead
+    in the `pickle_segments` of the artifacts `pickle_digests`.
     """
 
     pickled_analysis: bytes
@@ -80,3 +85,9 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     has_cache_entries: bool = False
     pandas_options: dict[str, str] = {}
     explicit_names: list[str] = []
+    pickle_digests: list[str] = []
+    pickle_segments: list[Segment] = []
+
+    def open_pickle(self, pieces_directory: Path) -> BinaryIO:
+        paths = [pieces_directory / digest for digest in self.pickle_digests]
+        return open_segments(paths, self.pickle_segments) if paths else io.BytesIO(self.pickled_analysis)

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 import linecache
 import logging
 import os
@@ -38,6 +39,7 @@ from livehist.shipping.local_modules import ModuleCollector, get_module_name, it
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
 from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
+from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests
 from livehist.shipping.process_settings import (
     encode_call_settings,
     has_arguments,
@@ -96,12 +98,12 @@ def build_bundle(
     changes, data_texts = ModuleChanges({}, {}, [], [], {}), _list_data_texts(pickler)
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
-        collector, paths, contents, digests = bundle_files
+        collector, paths, contents, file_pieces = bundle_files
         configured_names = list_configured_packages(settings, pickler, collector.list_libraries())
         if new_names := [name for name in configured_names if name not in forced_names]:
             forced_names += tuple(new_names)
             continue
-        sizes = {relative_path: len(content) for relative_path, content in contents.items()}
+        sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
         previous, changes = changes, find_module_changes(pickler, data_texts, bundle_files, withheld_names, overrides)
         module_names = changes.expected_import.module_names
@@ -124,10 +126,12 @@ def build_bundle(
         final_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
         strings |= final_pickler.strings
     set_orders = list_set_orders(final_pickler, module_names)
+    pieces, segments = final_pickler.divide_content() if len(pickled_analysis) >= MIN_DIVIDED_PICKLE_BYTES else ([], [])
+    pickle_digests = compute_digests(pieces)
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
-        pickled_analysis,
+        b"" if pieces else pickled_analysis,
         _collect_source_lines(pickler),
         changes.constants,
         replace(
@@ -140,6 +144,8 @@ def build_bundle(
         bool(caches),
         list_pandas_options(collector.list_libraries()),
         script_calls.list_explicit_names(pickler.strings),
+        pickle_digests,
+        segments,
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
@@ -148,7 +154,7 @@ def build_bundle(
         variables,
         sorted(map(os.fsencode, withheld_names)),
         sorted(sources.keys() & sys.modules.keys()),
-        list_withheld_paths(paths, [pickled_analysis, *sources.values()]),
+        list_withheld_paths(paths, [b"\0".join(encoded_strings) if pieces else pickled_analysis, *sources.values()]),
         os.getcwdb(),
         list_client_paths([*(text for text in encoded_strings if text.startswith(b"/")), *texts]),
         list_home_paths([*encoded_strings, *texts]),
@@ -166,8 +172,10 @@ def build_bundle(
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
-    artifacts |= {digest: contents[relative_path] for relative_path, digest in digests.items()}
-    return Code(function_digest, tuple(digests.items()), environment_digest, hash_secret=get_hash_secret()), artifacts
+    artifacts.update(itertools.chain(zip(pickle_digests, pieces, strict=True), *file_pieces.values()))
+    byte_count = sum(sizes.values()) + sum(map(len, pieces))
+    code = Code(function_digest, bundle_files.list_digests(), environment_digest, hash_secret=get_hash_secret())
+    return replace(code, pickle_digests=tuple(pickle_digests), byte_count=byte_count), artifacts
 
 
 @functools.cache
@@ -198,7 +206,7 @@ def _pickle_analysis(
             analysis = AnalysisWithFilledHistograms(analysis, histograms)
         if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
             content = dump_analysis(final_pickler := AnalysisPickler(reductions | (omissions or {}), evaluated_names))
-            pickler.sets = final_pickler.sets
+            pickler.adopt_content(final_pickler)
         return pickler, content
     except Exception as error:
         raise InvalidRequestError(f"the analysis refers to an object that cannot be pickled: {error}") from error

@@ -1,7 +1,6 @@
 """The files of a bundle. A repeated submission reads them again only if a file or directory has changed."""
 
 import functools
-import hashlib
 import importlib.util
 import marshal
 import os
@@ -16,8 +15,9 @@ from cachetools import LRUCache
 
 from livehist.errors import InvalidRequestError
 from livehist.shipping.local_modules import ModuleCollector, list_import_roots
+from livehist.shipping.pieces import compute_digests, read_pieces
 
-MAX_BUNDLE_BYTES = 256 << 20
+MAX_BUNDLE_BYTES = 2 << 30
 MAX_BUNDLE_FILE_COUNT = 5000
 # Beyond this, the binary files of a package are more likely events than tables.
 MAX_BYTES_WITH_BINARY_FILES = 128 << 20
@@ -28,8 +28,12 @@ _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 # In Python 3.11, versions after 2 depend on the reference counts of names, so equal sources could have different
 # digests. The constant slices of Python 3.14 need version 5.
 _MARSHAL_VERSION = 2 if marshal.version < 5 else marshal.version
-_CACHE_BYTES = 2 * MAX_BUNDLE_BYTES  # One submission can make two requests.
-_ENTRY_BYTES = 512 << 10
+MAX_SMALL_FILE_BYTES = 1 << 20
+_CACHE_BYTES = 2 * MAX_BUNDLE_BYTES  # One submission can make two requests. Both caches share the contents.
+_MAX_REQUEST_COUNT = 64
+_ENTRY_BYTES = 4 << 10  # Per file.
+
+Pieces = list[tuple[str, bytes]]  # Each with its SHA-256 digest.
 
 
 class FileRequest(NamedTuple):
@@ -39,15 +43,18 @@ class FileRequest(NamedTuple):
 
 
 class BundleFiles(NamedTuple):
-    """The dicts have the local path, content and SHA-256 digest of each shipped file, by its relative path.
+    """The dicts have the local path, content and pieces of each shipped file, by its relative path.
 
-    Bytecode files have no local path.
+    Bytecode files have no local path. `contents` omits the data files above `MAX_SMALL_FILE_BYTES`.
     """
 
     collector: ModuleCollector
     paths: dict[str, Path]
     contents: dict[str, bytes]
-    digests: dict[str, str]
+    pieces: dict[str, Pieces]
+
+    def list_digests(self) -> tuple[tuple[str, str], ...]:
+        return tuple((name, digest) for name, pieces in self.pieces.items() for digest, _ in pieces)
 
 
 class _Stamp(NamedTuple):
@@ -62,9 +69,14 @@ class _CacheEntry(NamedTuple):
     module_files: dict[str, object]
 
 
+def _count_bytes(pieces: Pieces) -> int:
+    return _ENTRY_BYTES + sum(len(piece) for _, piece in pieces)
+
+
 _cache = LRUCache[object, _CacheEntry](
-    _CACHE_BYTES, lambda entry: _ENTRY_BYTES + sum(map(len, entry.files.contents.values()))
+    _CACHE_BYTES, lambda entry: _CACHE_BYTES // _MAX_REQUEST_COUNT + sum(map(_count_bytes, entry.files.pieces.values()))
 )
+_pieces_cache = LRUCache[tuple[str, _Stamp], Pieces](MAX_BUNDLE_BYTES + _ENTRY_BYTES, _count_bytes)
 _cache_lock = threading.Lock()
 
 
@@ -74,6 +86,23 @@ def _read_stamp(path: str) -> _Stamp:
     except OSError:
         return _Stamp()
     return _Stamp(status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+def _is_settled(stamp: _Stamp, started_at: float) -> bool:
+    return stamp.ctime_ns < (started_at - MIN_CACHED_AGE_SECONDS) * 1e9
+
+
+def _read_file(path: Path) -> Pieces:
+    started_at, key = time.time(), (os.path.abspath(path), stamp := _read_stamp(str(path)))
+    with _cache_lock:
+        if (pieces := _pieces_cache.get(key)) is not None:
+            return pieces
+    contents = read_pieces(path)
+    pieces = list(zip(compute_digests(contents), contents, strict=True))
+    if _is_settled(stamp, started_at) and stamp == _read_stamp(str(path)):
+        with _cache_lock:
+            _pieces_cache[key] = pieces
+    return pieces
 
 
 def _get_module_files(names: Iterable[str]) -> dict[str, object]:
@@ -139,13 +168,20 @@ def _read_files(request: FileRequest) -> BundleFiles:
     if len(paths) > MAX_BUNDLE_FILE_COUNT:
         raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
     check_bundle_size({name: path.stat().st_size for name, path in paths.items()})
-    contents = {name: path.read_bytes() for name, path in sorted(paths.items())}
+    pieces = {name: _read_file(path) for name, path in sorted(paths.items())}
+    contents = {
+        name: b"".join(piece for _, piece in items)
+        for name, items in pieces.items()
+        if name.endswith(".py") or len(items[0][1]) <= MAX_SMALL_FILE_BYTES
+    }
     imported_paths = set(collector.find_module_paths(collector.root_names).values())
     for name, path in sorted(paths.items()):
         if path in imported_paths and len(contents[name]) >= MIN_COMPILED_SOURCE_BYTES:
             contents |= _compile_module(name, contents[name])
-    digests = {name: hashlib.sha256(content).hexdigest() for name, content in contents.items()}
-    return BundleFiles(collector, paths, contents, digests)
+    pieces |= {
+        name: [(compute_digests([contents[name]])[0], contents[name])] for name in contents if name not in pieces
+    }
+    return BundleFiles(collector, paths, contents, pieces)
 
 
 def load_bundle_files(request: FileRequest) -> BundleFiles:
@@ -159,13 +195,13 @@ def load_bundle_files(request: FileRequest) -> BundleFiles:
         and all(_read_stamp(path) == stamp for path, stamp in entry.stamps.items())
     ):
         return entry.files
-    max_ctime_ns = (time.time() - MIN_CACHED_AGE_SECONDS) * 1e9
+    started_at = time.time()
     try:
         files = _read_files(request)
     except OSError as error:
         raise InvalidRequestError(f"cannot ship {error.filename}: {error.strerror}") from error
     stamps = {path: _read_stamp(path) for path in map(str, {*files.paths.values(), *files.collector.searched_paths})}
-    if all(stamp.ctime_ns < max_ctime_ns for stamp in stamps.values()):
+    if all(_is_settled(stamp, started_at) for stamp in stamps.values()):
         with _cache_lock:
             _cache[key] = _CacheEntry(files, stamps, _get_module_files(files.collector.locations))
     return files

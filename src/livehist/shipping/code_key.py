@@ -28,6 +28,7 @@ def compute_code_key(code: Code, artifacts: Mapping[str, bytes]) -> bytes:
     texts += (
         artifacts[key] for path, key in code.files if path.endswith(".py") or len(artifacts[key]) <= MAX_TEXT_BYTES
     )
+    texts += map(artifacts.__getitem__, code.pickle_digests)
     if sum(map(len, texts)) <= MAX_SEARCHED_BYTES:
         environment = _remove_unused_names(environment, b"\0".join(texts).replace(b"global", b""))
     return hashlib.sha256(encode((replace(code, environment_digest=None), environment))).digest()

@@ -21,7 +21,7 @@ from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
 from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, BinaryIO
 
 import cloudpickle
 import numpy as np
@@ -39,6 +39,7 @@ from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
 from livehist.shipping.local_modules import is_local_path, iter_code_objects
 from livehist.shipping.output_devices import get_stream_names
+from livehist.shipping.pieces import MIN_PAYLOAD_BYTES, Segment, divide_pickle
 from livehist.shipping.set_literals import SetLayout, build_constant
 from livehist.shipping.set_restoration import restore_set
 from livehist.shipping.withheld_values import add_placeholders
@@ -219,10 +220,13 @@ def is_plain_member(value: Any) -> bool:
 class _BoundedFile(io.BytesIO):
     def __init__(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
+        self.payload_ranges: list[tuple[int, int]] = []
 
     def write(self, content: Any) -> int:
-        if self.tell() + memoryview(content).nbytes > self._max_bytes:
+        start, size = self.tell(), memoryview(content).nbytes
+        if start + size > self._max_bytes:
             raise OverflowError(f"the pickle exceeds {self._max_bytes} bytes")
+        self.payload_ranges += [(start, start + size)] if size >= MIN_PAYLOAD_BYTES else []
         return super().write(content)
 
 
@@ -262,6 +266,14 @@ class AnalysisPickler(cloudpickle.Pickler):
     def dump_bytes(self, value: object) -> bytes:
         self.dump(value)
         return self._file.getvalue()
+
+    def adopt_content(self, other: "AnalysisPickler") -> None:
+        """`other` has dumped the same objects, with further reductions."""
+        self.sets, self._file = other.sets, other._file
+
+    def divide_content(self) -> tuple[list[bytes], list[Segment]]:
+        """Return `divide_pickle` of all that has been dumped."""
+        return divide_pickle(self._file.getvalue(), self._file.payload_ranges)
 
     def get_source_name(self, filename: str) -> str:
         """Return the name of `filename` in tracebacks. That of a notebook cell would change with each execution."""
@@ -375,12 +387,12 @@ class AnalysisUnpickler(pickle.Unpickler):
 
     def __init__(
         self,
-        data: bytes,
+        data: bytes | BinaryIO,
         counts_booleans: bool = False,
         set_orders: Mapping[int, list[int]] = {},
         layouts: Mapping[int, SetLayout] = {},
     ) -> None:
-        super().__init__(io.BytesIO(data))
+        super().__init__(io.BytesIO(data) if isinstance(data, bytes) else data)
         self._counts_booleans, self._set_orders, self._layouts = counts_booleans, set_orders, layouts
         self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
         self._filled_ids: set[int] = set()

@@ -230,12 +230,15 @@ def _can_import_again(package: str) -> bool:
 
 
 @cached(LRUCache(64), key=lambda request, *_: request, condition=threading.Condition())
-def _run_comparison(request: _Request, contents: Mapping[str, bytes], values: Mapping[Variable, Any]) -> Comparison:
+def _run_comparison(request: _Request, files: BundleFiles, values: Mapping[Variable, Any]) -> Comparison:
     with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
-        for relative_path, content in contents.items():
+        for relative_path in files.pieces:
             path = Path(directory, relative_path)
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(content)
+            if relative_path in files.contents:
+                path.write_bytes(files.contents[relative_path])
+            else:  # `FileProtection` redirects a write to it.
+                path.symlink_to(files.paths[relative_path].absolute())
         arguments = request, values, os.path.realpath(directory)
         while isinstance(result := _repeat_import(*arguments), _Failure) and _can_import_again(result.package):
             _stateful_packages.add(result.package)
@@ -277,7 +280,7 @@ def compare_with_import(
             )
     directories, sentinels = list_client_directories(files), find_sentinels(values)
     request = _Request(
-        tuple(files.digests.items()),
+        files.list_digests(),
         tuple(module_names),
         frozenset(required_names).intersection(module_names),
         frozenset(withheld_names),
@@ -285,10 +288,10 @@ def compare_with_import(
         tuple((variable, variable.compute_digest(value, directories)) for variable, value in values.items()),
         tuple(list_sentinel_names(value, sentinels) for value in values.values()),
     )
-    comparison = _run_comparison(request, files.contents, values)
+    comparison = _run_comparison(request, files, values)
     if overrides:
         request = request._replace(overrides=tuple(overrides.items()), constants=frozenset(comparison.constants))
-        unaffected = set(_run_comparison(request, files.contents, values).equal_variables)
+        unaffected = set(_run_comparison(request, files, values).equal_variables)
         equal_variables = list(filter(unaffected.__contains__, comparison.equal_variables))
         comparison = comparison._replace(equal_variables=equal_variables)
     return comparison, dict(request.digests)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
 import itertools
 import re
 import secrets
@@ -36,6 +35,7 @@ from livehist.master.queries.records import (
 )
 from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
+from livehist.master.queries.uploads import MIN_UPLOAD_BYTES, Uploads, check_digests
 from livehist.master.queries.user_queries import UserQueries
 from livehist.master.reuse.keys import ReuseIndex, compute_reuse_key
 from livehist.model.chunks import ChunkPlan
@@ -46,7 +46,7 @@ from livehist.model.plans import PlanKey, suggest_joining
 from livehist.model.queries import QueryInfo, Status
 from livehist.storage.blobs.replication import MAX_WRITES_PER_OWNER
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import map_bounded, run_in_thread_if_large
+from livehist.tasks import map_bounded
 
 MAX_SUBMISSION_BYTES = 4 * 1024**2
 MAX_SKIPPED_FILE_LENGTH = 300  # Every commit stores these messages again.
@@ -82,6 +82,7 @@ class QueryTable:
         self._queries_by_digest: dict[str, dict[str, StoredQuery]] = {}
         self._is_readable_by_blob: LRUCache[str, bool] = LRUCache(MAX_CHECKED_BLOBS)  # Of artifacts, in this term.
         self._submissions: dict[str, Submission] = {}  # By query ID.
+        self._uploads = Uploads()
         self._artifact_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def load(self) -> None:
@@ -184,19 +185,36 @@ class QueryTable:
         inputs += self.inputs.list_open_inputs() + [info for info, _ in self._catalog.list_derived_datasets()]
         lineage_blobs = (info.origin.list_blobs() for info in inputs if info.origin)
         query_blobs = (query.list_blobs() for query in queries)
-        return set[str]().union(*query_blobs, *lineage_blobs, self.archive.list_volume_blobs())
+        return set[str]().union(
+            *query_blobs, *lineage_blobs, self.archive.list_volume_blobs(), self._uploads.list_unexpired_blobs()
+        )
 
-    async def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes]) -> list[str]:
-        """A stored artifact counts only once its blob has been read or written in this term."""
+    async def list_missing_artifacts(self, request: Submit, artifacts: dict[str, bytes], user: str) -> list[str]:
+        """If any are missing, store large `artifacts` for the next request.
+
+        A stored artifact counts only once its blob has been read or written in this term.
+        """
         digests = request.code.digests
         blobs = filter(None, map(self._find_artifact_blob, digests))
         unchecked = [blob for blob in blobs if blob not in self._is_readable_by_blob]
         await map_bounded(self._check_blob, unchecked, MAX_WRITES_PER_OWNER)
-        return [
-            digest
-            for digest in digests
-            if digest not in artifacts and not (digest in self._queries_by_digest and self._find_artifact_blob(digest))
-        ]
+        missing = [digest for digest in digests if digest not in artifacts and not self._has_artifact(digest)]
+        if missing and sum(map(len, artifacts.values())) >= MIN_UPLOAD_BYTES:
+            await self._store_upload(request, {key: artifacts[key] for key in artifacts.keys() & digests}, user)
+        return missing
+
+    def _has_artifact(self, digest: str) -> bool:
+        is_stored = digest in self._queries_by_digest or any(self._uploads.iter_blobs(digest))
+        return is_stored and self._find_artifact_blob(digest) is not None
+
+    async def _store_upload(self, request: Submit, artifacts: dict[str, bytes], user: str) -> None:
+        _check_submission(request)
+        await check_digests(artifacts)
+        byte_count = sum(map(len, artifacts.values()))
+        self.check_disk_share(user, self._uploads.count_bytes(user) + byte_count)
+        upload = self._uploads.open_upload(user, request.query_id)
+        upload.byte_count += byte_count
+        await self._store_artifacts(request.query_id, artifacts, upload.blobs_by_digest)
 
     async def _check_blob(self, blob: str) -> None:
         try:
@@ -226,9 +244,7 @@ class QueryTable:
     ) -> AsyncIterator[Submission]:
         """Validate `request`. Inside the context, its artifacts are served and its blobs are not collected."""
         _check_submission(request)
-        for digest, artifact in artifacts.items():
-            if (await run_in_thread_if_large(len(artifact), hashlib.sha256, artifact)).hexdigest() != digest:
-                raise InvalidRequestError(f"artifact {digest[:100]!r} does not match its digest")
+        await check_digests(artifacts)
         inputs: contextlib.AbstractAsyncContextManager[list[DatasetInfo]]
         if request.repetition is None:
             inputs = self.inputs.open_inputs(request, artifacts, user)
@@ -259,11 +275,10 @@ class QueryTable:
 
     async def save_submission(self, submission: Submission, commit: Commit) -> None:
         query = submission.query
-        await map_bounded(
-            lambda item: self._store_artifact(query, *item), submission.artifacts.items(), MAX_WRITES_PER_OWNER
-        )
+        await self._store_artifacts(query.id, submission.artifacts, query.definition.blobs_by_digest)
         await commit(query.encode_entries())
         self._add_query(query)
+        self._uploads.remove_upload(query.user, query.id)
         query.record_event("submission saved")
 
     def _check_limits(self, query_id: str, user: str) -> None:
@@ -382,7 +397,8 @@ class QueryTable:
     def _iter_artifact_blobs(self, digest: str) -> Iterator[str]:
         saved = reversed(self._queries_by_digest.get(digest, {}).values())
         queries = itertools.chain(saved, (submission.query for submission in self._submissions.values()))
-        return filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries))
+        blobs = filter(None, (query.definition.blobs_by_digest.get(digest) for query in queries))
+        return itertools.chain(blobs, self._uploads.iter_blobs(digest))
 
     async def _build_query(self, request: Submit, datasets: list[DatasetInfo], user: str) -> StoredQuery:
         now = time.time()
@@ -422,14 +438,19 @@ class QueryTable:
             query.record_event(hint)
         return query
 
-    async def _store_artifact(self, query: StoredQuery, digest: str, artifact: bytes) -> None:
-        # Concurrent submissions often have modules in common.
-        async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
-            if (blob := self._find_artifact_blob(digest)) is None:
-                blob = await self.blobs.put(query.id, [artifact])
-                self.blobs.release(blob)
-                self._is_readable_by_blob[blob] = True
-            query.definition.blobs_by_digest[digest] = blob
+    async def _store_artifacts(self, owner: str, artifacts: dict[str, bytes], blobs_by_digest: dict[str, str]) -> None:
+        """`list_blobs` must include `blobs_by_digest`, which gets their blobs."""
+
+        async def store_artifact(digest: str) -> None:
+            # Concurrent submissions often have modules in common.
+            async with self._artifact_locks.setdefault(digest, asyncio.Lock()):
+                if (blob := self._find_artifact_blob(digest)) is None:
+                    blob = await self.blobs.put(owner, [artifacts[digest]])
+                    self.blobs.release(blob)
+                    self._is_readable_by_blob[blob] = True
+                blobs_by_digest[digest] = blob
+
+        await map_bounded(store_artifact, artifacts, MAX_WRITES_PER_OWNER)
 
 
 def _has_ended_before(query: StoredQuery, cutoff: float) -> bool:

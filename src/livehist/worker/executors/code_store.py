@@ -3,11 +3,11 @@
 import asyncio
 import errno
 import hashlib
+import itertools
 import os
 import tempfile
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
@@ -22,9 +22,13 @@ from livehist.system.directory_removal import remove_directory
 from livehist.worker.executors.interface import FetchArtifacts
 
 CodeKey = tuple[str, Code]
+_File = tuple[str, tuple[str, ...]]  # Its path in a code directory, and the digests of its pieces.
 
 MAX_DIRECTORY_COUNT = 256
 MAX_STORED_BYTES = 2 << 30
+MAX_SOURCE_DIRECTORY_COUNT = 4
+FETCH_BATCH_BYTES = 32 << 20  # On average.
+_PATH_ERROR_NUMBERS = (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR)
 
 
 class CodeDirectory(NamedTuple):
@@ -84,58 +88,89 @@ class CodeStore:
             self._tasks.pop(key, None)
 
     async def _create_directory(self, key: CodeKey) -> CodeDirectory:
-        if sources := self._find_unchanged_files(*key):
-            with suppress(OSError):  # Their directory was evicted meanwhile.
-                return await self._fetch_directory(key, sources)
-        return await self._fetch_directory(key, {})
+        _check_paths(key[1])
+        await asyncio.to_thread(self._directory.mkdir, parents=True, exist_ok=True)
+        directory = Path(await asyncio.to_thread(tempfile.mkdtemp, prefix="", dir=self._directory))
+        try:
+            return await self._fill_directory(key, directory)
+        except BaseException as error:
+            remove_directory(directory)
+            if isinstance(error, OSError) and error.errno in _PATH_ERROR_NUMBERS:
+                raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
+            raise
 
-    def _find_unchanged_files(self, user: str, code: Code) -> dict[str, str]:
-        """Return the paths of the files that `code` shares with the last code of `user`, by their relative paths.
+    def _find_sources(self, user: str, code: Code) -> dict[_File, str]:
+        """Return the paths of the files of the latest codes of `user`.
 
         Directories of code with requirements are no source, since an environment's template can write to them.
         """
-        for (other_user, other), task in reversed(self._tasks.items()):
-            if other_user == user and not (code.requirements or other.requirements) and _has_result(task):
-                directory = task.result().path / protocol.FILES_DIRECTORY
-                return {name: f"{directory}/{name}" for name, _ in set(code.files).intersection(other.files)}
-        return {}
+        sources = (
+            (other, task.result().path)
+            for (other_user, other), task in reversed(self._tasks.items())
+            if other_user == user and not (code.requirements or other.requirements) and _has_result(task)
+        )
+        return {
+            (name, digests): f"{directory}/{name}"
+            for other, directory in itertools.islice(sources, MAX_SOURCE_DIRECTORY_COUNT)
+            for name, digests in _list_files(other).items()
+        }
 
-    async def _fetch_directory(self, key: CodeKey, sources: Mapping[str, str]) -> CodeDirectory:
-        changed_files = tuple(file for file in key[1].files if file[0] not in sources)
-        artifacts = await self._fetch_artifacts(replace(key[1], files=changed_files).digests)
-        return await asyncio.to_thread(self._write_directory, key, artifacts, sources)
+    async def _fill_directory(self, key: CodeKey, directory: Path) -> CodeDirectory:
+        """Link the files that this node has, and fetch the others in batches, so that few are in memory at once."""
+        code, parent_directory = key[1], self.locate_parent_directory(key)
+        files = await asyncio.to_thread(_link_files, directory, _list_files(code), self._find_sources(*key))
+        pieces = [(name, digest) for name, digests in files.items() for digest in digests]
+        batch_size = max(1, len(code.digests) * FETCH_BATCH_BYTES // max(1, code.byte_count))
+        for start in range(0, len(pieces), batch_size):
+            batch = pieces[start : start + batch_size]
+            artifacts = await self._fetch_artifacts(sorted({digest for _, digest in batch}))
+            await asyncio.to_thread(_append_pieces, directory, batch, artifacts)
+        return await asyncio.to_thread(_complete_directory, directory, parent_directory, code)
 
-    def _write_directory(
-        self, key: CodeKey, artifacts: Mapping[str, Buffer], sources: Mapping[str, str]
-    ) -> CodeDirectory:
-        parent_directory, code = self.locate_parent_directory(key), key[1]
-        header = _validate_code(code, artifacts)
-        self._directory.mkdir(parents=True, exist_ok=True)
-        directory = Path(tempfile.mkdtemp(prefix="", dir=self._directory))
+
+def _list_files(code: Code) -> dict[str, tuple[str, ...]]:
+    """Return the digests of each file's pieces, by its path in a code directory."""
+    files = {protocol.ANALYSIS_FILE: [code.function_digest]}
+    files |= {protocol.ENVIRONMENT_FILE: [code.environment_digest]} if code.environment_digest else {}
+    files |= {f"{protocol.PIECES_DIRECTORY}/{digest}": [digest] for digest in code.pickle_digests}
+    for name, digest in code.files:
+        files.setdefault(f"{protocol.FILES_DIRECTORY}/{PurePosixPath(name)}", []).append(digest)
+    return {name: tuple(digests) for name, digests in files.items()}
+
+
+def _link_files(
+    directory: Path, files: dict[str, tuple[str, ...]], sources: Mapping[_File, str]
+) -> dict[str, tuple[str, ...]]:
+    """Create the subdirectories, and return those of `files` that could not be linked to `sources`."""
+    for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
+        (directory / name).mkdir()
+    for parent in {os.path.dirname(directory / name) for name in files}:
+        os.makedirs(parent, exist_ok=True)
+    missing = {}
+    for name, digests in files.items():
         try:
-            for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
-                (directory / name).mkdir()
-            byte_count = (directory / protocol.ANALYSIS_FILE).write_bytes(artifacts[code.function_digest])
-            environment = artifacts[code.environment_digest] if code.environment_digest else encode({})
-            byte_count += (directory / protocol.ENVIRONMENT_FILE).write_bytes(environment)
-            files_directory = directory / protocol.FILES_DIRECTORY
-            for parent in {os.path.dirname(files_directory / name) for name, _ in code.files}:
-                os.makedirs(parent, exist_ok=True)
-            for name, digest in dict(code.files).items():
-                if name in sources:
-                    os.link(sources[name], files_directory / name)
-                    byte_count += os.path.getsize(sources[name])
-                else:
-                    byte_count += (files_directory / name).write_bytes(artifacts[digest])
-            # Moved only when complete, since an environment's template could replace a path in it with a link.
-            parent_directory.mkdir(exist_ok=True)
-            directory = directory.rename(parent_directory / directory.name)
-        except OSError as error:
-            remove_directory(directory)
-            if error.errno in (errno.EEXIST, errno.EISDIR, errno.ENAMETOOLONG, errno.ENOTDIR):
-                raise InvalidRequestError(f"a shipped file has an invalid path: {error}") from error
-            raise
-        return CodeDirectory(directory, frozenset(header.libraries), byte_count)
+            os.link(sources[name, digests], directory / name)
+        except (KeyError, OSError):  # Its directory may have been evicted meanwhile.
+            missing[name] = digests
+    return missing
+
+
+def _append_pieces(directory: Path, pieces: list[tuple[str, str]], artifacts: Mapping[str, Buffer]) -> None:
+    for name, digest in pieces:
+        if hashlib.sha256(artifacts[digest]).hexdigest() != digest:
+            raise UnavailableError(f"the content of artifact {digest} does not match its digest")
+        with open(directory / name, "ab") as file:
+            file.write(artifacts[digest])
+
+
+def _complete_directory(directory: Path, parent_directory: Path, code: Code) -> CodeDirectory:
+    header = _decode_header((directory / protocol.ANALYSIS_FILE).read_bytes())
+    if code.environment_digest is None:
+        (directory / protocol.ENVIRONMENT_FILE).write_bytes(encode({}))
+    byte_count = sum(os.path.getsize(directory / name) for name in _list_files(code))
+    # Moved only when complete, since an environment's template could replace a path in it with a link.
+    parent_directory.mkdir(exist_ok=True)
+    return CodeDirectory(directory.rename(parent_directory / directory.name), frozenset(header.libraries), byte_count)
 
 
 def _omit_hash_secret(key: CodeKey) -> CodeKey:
@@ -147,16 +182,16 @@ def _has_result(task: asyncio.Task[CodeDirectory]) -> bool:
     return task.done() and not task.cancelled() and not task.exception()
 
 
-def _validate_code(code: Code, artifacts: Mapping[str, Buffer]) -> AnalysisHeader:
-    for digest, content in artifacts.items():
-        if hashlib.sha256(content).hexdigest() != digest:
-            raise UnavailableError(f"the content of artifact {digest} does not match its digest")
-    for relative_path, _ in code.files:
+def _check_paths(code: Code) -> None:
+    for relative_path in (*code.pickle_digests, *(name for name, _ in code.files)):
         path = PurePosixPath(relative_path)
         if path.is_absolute() or ".." in path.parts or not path.parts or "\0" in relative_path:
             raise InvalidRequestError(f"the shipped file {relative_path!r} is outside the working directory")
+
+
+def _decode_header(content: bytes) -> AnalysisHeader:
     try:
-        header = decode(artifacts[code.function_digest], AnalysisHeader)
+        header = decode(content, AnalysisHeader)
     except ProtocolError as error:
         raise InvalidRequestError(f"the analysis artifact is invalid: {error}") from error
     if header.format_version not in READABLE_FORMAT_VERSIONS:

@@ -1,0 +1,78 @@
+"""Divides large files and pickles into pieces, which an edit mostly leaves unchanged. See journal/code-pieces.md."""
+
+import hashlib
+import io
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from livehist.model.codec import Buffer
+
+PIECE_BYTES = 8 << 20
+MIN_DIVIDED_PICKLE_BYTES = 512 << 10
+MIN_PAYLOAD_BYTES = 128 << 10  # A pickler's writes of this size are the content of one string or array.
+_HASHING_THREAD_COUNT = 4
+
+Segment = tuple[int, int, int]  # The index of a piece, and a range of its bytes.
+
+
+def compute_digests(pieces: Sequence[Buffer]) -> list[str]:
+    def compute_digest(piece: Buffer) -> str:
+        return hashlib.sha256(piece).hexdigest()
+
+    if sum(map(len, pieces)) <= PIECE_BYTES:
+        return list(map(compute_digest, pieces))
+    with ThreadPoolExecutor(_HASHING_THREAD_COUNT) as pool:
+        return list(pool.map(compute_digest, pieces))
+
+
+def read_pieces(path: Path) -> list[bytes]:
+    with path.open("rb") as file:
+        return list(iter(lambda: file.read(PIECE_BYTES), b"")) or [b""]
+
+
+def divide_pickle(content: bytes, payload_ranges: Iterable[tuple[int, int]]) -> tuple[list[bytes], list[Segment]]:
+    """Return the pieces of `content`, and the segments of those that it consists of.
+
+    The payloads get other pieces than the opcodes between them, which shift with every edit of the code.
+    """
+    bounds = [0, *itertools.chain.from_iterable(payload_ranges), len(content)]
+    pieces, segments = list[list[memoryview]](), list[Segment]()
+    indexes, sizes = [0, 0], [PIECE_BYTES, PIECE_BYTES]  # Of the last piece of opcodes, and of that of payloads.
+    for kind, (start, stop) in zip(itertools.cycle((0, 1)), itertools.pairwise(bounds)):
+        if kind and 2 * (stop - start) >= PIECE_BYTES:  # Its pieces then do not depend on the earlier payloads.
+            sizes[kind] = PIECE_BYTES
+        while start < stop:
+            if sizes[kind] == PIECE_BYTES:
+                indexes[kind], sizes[kind] = len(pieces), 0
+                pieces.append([])
+            size = min(stop - start, PIECE_BYTES - sizes[kind])
+            pieces[indexes[kind]].append(memoryview(content)[start : start + size])
+            segments.append((indexes[kind], sizes[kind], sizes[kind] + size))
+            start, sizes[kind] = start + size, sizes[kind] + size
+    return list(map(b"".join, pieces)), segments
+
+
+class _SegmentReader(io.RawIOBase):
+    def __init__(self, ranges: Iterator[tuple[Path, int, int]]) -> None:
+        self._ranges, self._range = ranges, next(ranges, None)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        if self._range is None:
+            return 0
+        path, start, stop = self._range
+        with path.open("rb", buffering=0) as file:
+            file.seek(start)
+            size = file.readinto(memoryview(buffer)[: stop - start]) or 0
+        self._range = (path, start + size, stop) if start + size < stop else next(self._ranges, None)
+        return size
+
+
+def open_segments(paths: Sequence[Path], segments: Iterable[Segment]) -> io.BufferedReader:
+    """Return a stream of the pickle whose pieces are the files `paths`. It holds none of them in memory."""
+    return io.BufferedReader(_SegmentReader((paths[index], start, stop) for index, start, stop in segments))
