@@ -1,6 +1,6 @@
 """Default calls against fixed `chunk_size`s, for wide, narrow and slow analyses of the full-size files of 2 GB.
 
-`chunk_size=40000` keeps whole files, and 5,000 is what a limit of 256 MiB on a file's bytes would give. Every result is
+`chunk_size=40000` keeps whole files, and 2,500 is what a limit of 128 MiB on a file's bytes would give. Every result is
 checked. The page cache is warm, and the column cache is off.
 """
 
@@ -57,7 +57,7 @@ def main():
     parser.add_argument("--workers", type=int, default=4, help="of one slot each")
     parser.add_argument("--files", type=int, default=10, help="hard links to one file")
     parser.add_argument("--cases", nargs="+", choices=[*COLLECTION_COUNTS, *SMALL_CASES])
-    parser.add_argument("--chunk-sizes", type=int, nargs="+", default=[0, 5000, 40_000], help="0 is the default")
+    parser.add_argument("--chunk-sizes", type=int, nargs="+", default=[0, 2500, 40_000], help="0 is the default")
     arguments = parser.parse_args()
     root = arguments.directory.resolve() / "root"
     link_files(root, write_sources(arguments.directory / "sources", EVENT_COUNT, 1), 0, 1, arguments.files)

@@ -8,10 +8,10 @@ from contextlib import suppress
 from pyroaring import BitMap
 
 from livehist.errors import LivehistError, OutputError, ReadError
-from livehist.executor.protocol import ChunkDivision
 from livehist.file_service.remote import read_remote_ranges
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
+from livehist.model.subchunks import ChunkDivision
 from livehist.outputs.partial import Partial
 from livehist.tasks import get_time
 from livehist.transport.interface import Reply

@@ -52,7 +52,7 @@ class TimedExecutors:
         self._runs = {}
         self._lease_deadline = math.inf
 
-    async def execute_run(self, job, chunks, servers, run_id):
+    async def execute_run(self, job, chunks, servers, run_id, expected_seconds):
         run = self._runs[run_id] = TimedRun(chunks)
         try:
             result = await self.compute_result(job, run, servers)

@@ -15,7 +15,7 @@ from livehist.model.queries import Usage
 from livehist.system.linux import measure_run_queue_time
 
 _MIN_DIVISOR, _MAX_DIVISOR = 16, 1024  # The calls have between these fractions of the chunk's events.
-_GROWTH_FACTOR = 4
+_GROWTH_FACTOR = 8
 _MIN_DIFFERENCE_SECONDS = 0.04  # Between the shortest and the longest call.
 
 

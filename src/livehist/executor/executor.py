@@ -36,7 +36,6 @@ from livehist.executor.protocol import (
     MEMORY_ERROR_EXIT_CODE,
     AssignCode,
     CallCost,
-    ChunkDivision,
     FileRequest,
     RunReport,
     RunSpec,
@@ -56,6 +55,7 @@ from livehist.model.derived import DerivedPart, Target
 from livehist.model.joined_files import list_file_ranges
 from livehist.model.metadata import decode_metadata
 from livehist.model.queries import ChunkFailure, Job, QueryOptions, Usage
+from livehist.model.subchunks import ChunkDivision
 from livehist.outputs.derived import capture_tables
 from livehist.outputs.partial import Partial
 from livehist.shipping.query_environment import QueryEnvironment

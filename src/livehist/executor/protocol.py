@@ -14,6 +14,7 @@ from livehist.model.derived import ColumnNotes, Encoding, Target
 from livehist.model.files import ReadHints
 from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, Job, Usage
+from livehist.model.subchunks import ChunkDivision
 from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
 
 MEMORY_ERROR_EXIT_CODE = 112
@@ -152,13 +153,6 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
         if not 0 <= position < len(self.chunks):
             raise ReadError(f"the run has no chunk at position {position}")
         return self.chunks[position]
-
-
-class ChunkDivision(Struct, frozen=True, array_like=True):
-    """The chunk `index` has not been processed, and is to be replaced by its subchunks at `depth`."""
-
-    index: int
-    depth: int
 
 
 class CallCost(Struct, frozen=True, array_like=True):

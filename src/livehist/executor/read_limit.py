@@ -28,7 +28,7 @@ from livehist.model.chunks import MAX_CALL_BYTES, Chunk
 from livehist.model.subchunks import get_depth
 from livehist.outputs.derived import capture_tables
 
-FIRST_ATTEMPT_BYTES = MAX_CALL_BYTES // 4  # An executor's first call is abandoned for a probe at this size.
+FIRST_ATTEMPT_BYTES = MAX_CALL_BYTES // 2  # An executor's first call is abandoned for a probe at this size.
 
 WrapMonitor = Callable[[Monitor], Monitor]
 

@@ -5,9 +5,10 @@ The high bits of an index number a node of that binary tree. The plan's chunk is
 which are scheduled and saved like any other chunk.
 """
 
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
+from msgspec import Meta, Struct
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
@@ -18,6 +19,14 @@ MAX_DEPTH = 8
 RANKS_PER_CHUNK = 1 << MAX_DEPTH
 INDEX_LIMIT = (2 * RANKS_PER_CHUNK - 1) << NODE_SHIFT
 _SHARE_BY_NODE = np.repeat(0.5 ** np.arange(MAX_DEPTH + 1), 1 << np.arange(MAX_DEPTH + 1)).astype(np.float32)
+
+
+class ChunkDivision(Struct, frozen=True, array_like=True):
+    """The chunk `index` has not been processed, and is to be replaced by its subchunks at `depth`."""
+
+    index: int
+    depth: int
+    predicted_seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # For the whole chunk, if it was timed.
 
 
 class Division(NamedTuple):

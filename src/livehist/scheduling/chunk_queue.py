@@ -14,7 +14,7 @@ from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
-from livehist.model.subchunks import get_depth
+from livehist.model.subchunks import ChunkDivision, get_depth
 from livehist.outputs.partial import Partial
 from livehist.scheduling import constants
 from livehist.scheduling.estimator import Estimator, compute_urgent_weight, compute_weight, is_slow
@@ -122,6 +122,7 @@ class ChunkQueue:
         self.waits_for_reads = False
         self.preparing_since: float | None = None  # No run starts while the job's environment is being prepared.
         self._queued_cost = 0.0
+        self._waits_for_disk = False  # Its last run had subchunks of this node's files, and `waits_for_reads`.
 
     @property
     def has_chunks(self) -> bool:
@@ -136,6 +137,11 @@ class ChunkQueue:
     @property
     def is_stalled(self) -> bool:
         return bool(self.runs) and all(run.is_stalled for run in self.runs)
+
+    @property
+    def run_seconds(self) -> float:
+        """No run reads ahead for the next one, so a disk that limits large calls idles between runs."""
+        return constants.MAX_LARGE_RUN_SECONDS if self._waits_for_disk else self.estimator.run_seconds
 
     def find_wait_reason(self) -> WaitReason:
         """Return why the job has no slot."""
@@ -173,9 +179,11 @@ class ChunkQueue:
     def cut_run(self, run_id: int, slot_count: int, now: float) -> Run:
         """Take one slot's part of the queue, up to `run_seconds`, so that runs shrink as the queue drains."""
         packet, seconds_per_weight = self._select_packet(slot_count), self.estimator.estimate.seconds_per_weight
-        max_cost = min(self._queued_cost / slot_count, self.estimator.run_seconds / seconds_per_weight)
-        costs = itertools.accumulate(map(packet.compute_cost, packet.chunks))
-        count = next((count for count, cost in enumerate(costs, start=1) if cost >= max_cost), len(packet.chunks))
+        max_cost = min(self._queued_cost / slot_count, self.run_seconds / seconds_per_weight)
+        # An undivided chunk that follows subchunks will probably be divided too, which ends its run.
+        chunks = list(itertools.takewhile(lambda chunk: get_depth(chunk.index), packet.chunks)) or packet.chunks
+        costs = itertools.accumulate(map(packet.compute_cost, chunks))
+        count = next((count for count, cost in enumerate(costs, start=1) if cost >= max_cost), len(chunks))
         run = Run(run_id, self, packet, [packet.chunks.popleft() for _ in range(count)], now)
         self.runs.append(run)
         self.queued -= run.indexes
@@ -190,12 +198,18 @@ class ChunkQueue:
         self._prepend_chunks(run.packet, [chunk for chunk in run.chunks if chunk.index in indexes])
         run.set_chunks([chunk for chunk in run.chunks if chunk.index not in indexes])
 
-    def divide_chunk(self, run: Run, index: int, depth: int, unstarted: BitMap) -> None:
-        """Move the subchunks of the chunk `index` from `run` to the head of the queue, followed by `unstarted`."""
+    def divide_chunk(self, run: Run, division: ChunkDivision, unstarted: BitMap, events: JobEvents) -> None:
+        """Move the subchunks of a chunk of `run` to the head of the queue, followed by `unstarted`.
+
+        If the chunk is unusually costly, `events` tell the sub-master, which can then move its subchunks at once.
+        """
         self.return_chunks(run, unstarted)
-        subchunks = next(chunk for chunk in run.chunks if chunk.index == index).list_subchunks(depth)
-        working = self.compute_working_chunks()
-        run.set_chunks([chunk for chunk in run.chunks if chunk.index != index] + subchunks)
+        divided = next(chunk for chunk in run.chunks if chunk.index == division.index)
+        expected_seconds = compute_weight([divided]) * self.estimator.reference.seconds_per_weight
+        if self.estimator.reference.is_measured and is_slow(division.predicted_seconds, expected_seconds):
+            events.cost_factors = {divided.file.name: division.predicted_seconds / expected_seconds}
+        subchunks, working = divided.list_subchunks(division.depth), self.compute_working_chunks()
+        run.set_chunks([chunk for chunk in run.chunks if chunk is not divided] + subchunks)
         self.return_chunks(run, BitMap(chunk.index for chunk in subchunks) - working)
 
     def record_result(self, run: Run, partial: Partial, events: JobEvents) -> None:
@@ -225,6 +239,8 @@ class ChunkQueue:
         max_cost, name = max(costs)
         events.slowest_file = events.service_seconds * max_cost / sum(cost for cost, _ in costs), name
         self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
+        self._waits_for_disk = self.waits_for_reads and get_depth(chunks[0].index) > 0
+        self._waits_for_disk &= not run.packet.assignment.servers
         self.estimator.add_sample("", 1, events)
 
     def build_backlog(self, now: float) -> Backlog:

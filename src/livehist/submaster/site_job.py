@@ -1,7 +1,7 @@
 """A sub-master's state for one job."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from pyroaring import BitMap
 
@@ -10,7 +10,7 @@ from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
-from livehist.model.subchunks import Division
+from livehist.model.subchunks import Division, select_subchunks
 from livehist.scheduling.job import PlannedJob
 from livehist.submaster.chunk_failures import ChunkFailures
 from livehist.submaster.startup_failures import StartupFailures
@@ -100,6 +100,13 @@ class SiteJob(PlannedJob):
         self.table.add_chunks(grant.chunks, grant.cost_factors)
         self.ledger.add_chunks(indexes)
         return indexes_by_root
+
+    def apply_cost_factors(self, worker: str, cost_factors: Mapping[str, float]) -> None:
+        """Give the subchunks at `worker` the costs that it has measured for their files."""
+        subchunks = self.list_chunks(list(select_subchunks(self.compute_unfinished(worker)))) if cost_factors else []
+        if subchunks := [chunk for chunk in subchunks if chunk.file.name in cost_factors]:
+            self.cost_factors |= {chunk.file.name: cost_factors[chunk.file.name] for chunk in subchunks}
+            self.table.add_chunks(subchunks, cost_factors)
 
     def forget_chunks(self, indexes: BitMap) -> None:
         for chunks in (self.unplaced, self.cross_site, self.contested, self.returning):

@@ -15,6 +15,7 @@ from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
 from livehist.model.members import Member
+from livehist.model.subchunks import ChunkDivision
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
 from livehist.scheduling.slots import SlotCommand, SlotScheduler
@@ -129,10 +130,10 @@ class WorkerMachine:
         is_large = queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
         self._is_report_due |= is_large or not (is_complete and queue.has_chunks)
 
-    def divide_chunk(self, run: Run, index: int, depth: int, unstarted: BitMap) -> None:
+    def divide_chunk(self, run: Run, division: ChunkDivision, unstarted: BitMap, events: JobEvents) -> None:
         """Call this before `finish_run` for a run that has ended at a chunk that is too large for one call."""
-        if run in run.queue.runs and index in run.indexes:  # A truncation may have released it.
-            run.queue.divide_chunk(run, index, depth, unstarted)
+        if run in run.queue.runs and division.index in run.indexes:  # A truncation may have released it.
+            run.queue.divide_chunk(run, division, unstarted, events)
             self._is_report_due = True
 
     def finish_truncation(self, run: Run, unstarted: BitMap) -> None:

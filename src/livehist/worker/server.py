@@ -220,7 +220,8 @@ class WorkerServer:
         try:
             if self._index_mirror is not None:
                 await self._index_mirror.fetch_indexes(run.chunks)
-            return await self._executors.execute_run(job, run.chunks, run.packet.assignment.servers, run.id)
+            servers, chunk_seconds = run.packet.assignment.servers, run.estimate_seconds() / len(run.chunks)
+            return await self._executors.execute_run(job, run.chunks, servers, run.id, chunk_seconds)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)
@@ -240,7 +241,7 @@ class WorkerServer:
         with isolate_job_errors(events.job_id, self._machine.fail_job):
             if result.division is not None:
                 unstarted = run.indexes - result.list_attempted_chunks()
-                self._machine.divide_chunk(run, result.division.index, result.division.depth, unstarted)
+                self._machine.divide_chunk(run, result.division, unstarted, events)
             self._machine.finish_run(run, result.partial, events, get_time())
         self._execute_commands()
 

@@ -16,6 +16,10 @@ FILE = FileRecord("a.root", "Events", 1, 2 * EVENT_COUNT, b"", ())
 FIRST_CHUNK, SECOND_CHUNK = (Chunk(i, i, "dy", FILE, i * EVENT_COUNT, (i + 1) * EVENT_COUNT) for i in range(2))
 
 
+def get_depth(division):
+    return 0 if division is None else division.depth
+
+
 class Node:
     def __init__(self, chunk_seconds, fixed_seconds=0.0, draws_numbers=False, split_version=SPLIT_VERSION):
         self.cost = CallCost(fixed_seconds, chunk_seconds / EVENT_COUNT, draws_numbers)
@@ -26,16 +30,18 @@ class Node:
         self.measured_chunks.append(chunk)
         return self.cost
 
-    def check_chunk(self, chunk, call_seconds):
+    def check_chunk(self, chunk, call_seconds, expected_seconds=0.0):
         async def check_twice():
-            self.slow_chunks.check_running_chunk(self.measure_cost, chunk, call_seconds)
+            self.slow_chunks.check_running_chunk(self.measure_cost, expected_seconds, chunk, call_seconds)
             await asyncio.sleep(0)
-            return self.slow_chunks.check_running_chunk(self.measure_cost, chunk, call_seconds)
+            return self.slow_chunks.check_running_chunk(self.measure_cost, expected_seconds, chunk, call_seconds)
 
-        return asyncio.run(check_twice())
+        return get_depth(asyncio.run(check_twice()))
 
-    def check_unstarted_chunk(self, chunk):
-        return asyncio.run(self.slow_chunks.check_unstarted_chunk(self.measure_cost, chunk))
+    def check_unstarted_chunk(self, chunk, expected_seconds=0.0):
+        return get_depth(
+            asyncio.run(self.slow_chunks.check_unstarted_chunk(self.measure_cost, expected_seconds, chunk))
+        )
 
 
 @pytest.mark.parametrize(
@@ -80,3 +86,17 @@ def test_timed_out_chunk_is_divided_if_a_few_events_are_fast(fixed_seconds, expe
     node = Node(1, fixed_seconds)
     assert node.check_chunk(FIRST_CHUNK, 150) == 0
     assert node.check_chunk(FIRST_CHUNK, math.inf) == expected_depth
+
+
+def test_estimate_of_an_earlier_query_decides_whether_a_chunk_is_timed():
+    node = Node(50)
+    assert node.check_unstarted_chunk(FIRST_CHUNK, expected_seconds=3) == 0
+    assert node.check_chunk(FIRST_CHUNK, 5, expected_seconds=3) == 0
+    assert node.measured_chunks == []
+    assert node.check_unstarted_chunk(FIRST_CHUNK, expected_seconds=30) == 5
+
+
+def test_chunk_that_must_stay_whole_is_timed_once_despite_a_long_estimate():
+    node = Node(50, draws_numbers=True)
+    assert [node.check_unstarted_chunk(chunk, expected_seconds=50) for chunk in (FIRST_CHUNK, SECOND_CHUNK)] == [0, 0]
+    assert node.measured_chunks == [FIRST_CHUNK]

@@ -8,11 +8,12 @@ from typing import TYPE_CHECKING, Protocol
 
 from pyroaring import BitMap
 
-from livehist.executor.protocol import CallCost, ChunkDivision
+from livehist.executor.protocol import CallCost
 from livehist.model.chunks import Chunk
 from livehist.model.job_events import WaitReason
 from livehist.model.profiles import Profile
 from livehist.model.queries import ChunkFailure, Job, Usage
+from livehist.model.subchunks import ChunkDivision
 
 if TYPE_CHECKING:
     from livehist.outputs.partial import Partial
@@ -47,12 +48,18 @@ class RunResult:
 
 class Executors(Protocol):
     async def execute_run(
-        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0
+        self,
+        job: Job,
+        chunks: Sequence[Chunk],
+        servers: Mapping[str, str],
+        run_id: int = 0,
+        expected_seconds: float = 0.0,
     ) -> RunResult:
         """Run some or all of `chunks`. The caller has at most one unsuspended run per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
+        `expected_seconds` is the scheduler's estimate per chunk, which may come from an earlier query.
         """
 
     async def prepare_environment(self, job: Job) -> None:

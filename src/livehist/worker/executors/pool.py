@@ -22,7 +22,6 @@ from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.executor.protocol import (
     CallCost,
-    ChunkDivision,
     FileRequest,
     LoadStep,
     ReadConsole,
@@ -238,7 +237,13 @@ class ExecutorPool:
         await self._reads.prefetch_chunk(job, chunk, servers)
 
     async def execute_run(
-        self, job: Job, chunks: Sequence[Chunk], servers: Mapping[str, str], run_id: int = 0, may_divide: bool = True
+        self,
+        job: Job,
+        chunks: Sequence[Chunk],
+        servers: Mapping[str, str],
+        run_id: int = 0,
+        expected_seconds: float = 0.0,
+        may_divide: bool = True,
     ) -> RunResult:
         is_divisible = may_divide and job.options.plan_version >= FIRST_DIVISIBLE_PLAN_VERSION
         spec, unreadable = RunSpec(job, [], [], is_divisible=is_divisible), []
@@ -248,7 +253,7 @@ class ExecutorPool:
                 spec.chunks.append(chunk)
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
-        result = await self.execute_located_run(spec, servers, run_id) if spec.chunks else RunResult()
+        result = await self.execute_located_run(spec, servers, run_id, expected_seconds) if spec.chunks else RunResult()
         failed = {failure.chunk_index for failure in result.failures if failure.kind is FailureKind.READ}
         locations = (item for chunk, item in zip(spec.chunks, spec.locations, strict=True) if chunk.index in failed)
         if location := next(filter(None, locations), None):
@@ -256,20 +261,22 @@ class ExecutorPool:
         result.failures += unreadable
         return result
 
-    async def execute_located_run(self, spec: RunSpec, servers: Mapping[str, str] = {}, run_id: int = 0) -> RunResult:
+    async def execute_located_run(
+        self, spec: RunSpec, servers: Mapping[str, str] = {}, run_id: int = 0, expected_seconds: float = 0.0
+    ) -> RunResult:
         """Like `execute_run`, for files whose locations the caller has resolved."""
         self._reads.prefetch_run(spec, servers)
         history = self._history_by_job_id[spec.job.id]
         self._runs.append(run := RunState(run_id, spec, history.expected_bytes, history.has_own_timeout))
         try:
-            run_ranges, depth = functools.partial(self._run_ranges, run, servers), 0
+            run_ranges, division = functools.partial(self._run_ranges, run, servers), None
             if spec.is_divisible:
                 history.slow_chunks = history.slow_chunks or SlowChunks(spec.job.options, self._shortens_calls)
-                measure_cost = functools.partial(self._measure_call_cost, run, servers)
-                run.find_depth = functools.partial(history.slow_chunks.check_running_chunk, measure_cost)
-                depth = await history.slow_chunks.check_unstarted_chunk(measure_cost, spec.chunks[0])
-            if depth:
-                result = RunResult(division=ChunkDivision(spec.chunks[0].index, depth))
+                context = functools.partial(self._measure_call_cost, run, servers), expected_seconds
+                run.find_division = functools.partial(history.slow_chunks.check_running_chunk, *context)
+                division = await history.slow_chunks.check_unstarted_chunk(*context, spec.chunks[0])
+            if division is not None:
+                result = RunResult(division=division)
             else:
                 with self._reads.idle_queue.occupy_slot():
                     result = await run_with_bisection(spec.chunks, history.splits, run_ranges)
@@ -321,8 +328,8 @@ class ExecutorPool:
                 startup_seconds = time.monotonic() - started_at
                 spec = self._reads.add_hints(run.build_spec(part_index))
                 executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files)
-                find_depth = run.find_depth if part_index is None else None
-                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit, find_depth)
+                find_division = run.find_division if part_index is None else None
+                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit, find_division)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)

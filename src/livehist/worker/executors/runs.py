@@ -14,7 +14,7 @@ from livehist.model.job_events import WaitReason
 from livehist.model.queries import Usage
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Reservation
-from livehist.worker.executors.supervision import FindDepth
+from livehist.worker.executors.supervision import FindDivision
 
 
 class RunState:
@@ -29,7 +29,7 @@ class RunState:
         self.reservation = Reservation(expected_bytes, self.user)
         self.is_waiting_for_resources = False
         self.has_own_timeout = has_own_timeout
-        self.find_depth: FindDepth | None = None
+        self.find_division: FindDivision | None = None
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))
         self.held_chunks = BitMap(self._location_by_index)

@@ -12,7 +12,6 @@ from livehist.errors import ProtocolError
 from livehist.executor.protocol import (
     MEMORY_ERROR_EXIT_CODE,
     MODULES_BY_LIBRARY,
-    ChunkDivision,
     RunReport,
     RunSpec,
     TemplateSettings,
@@ -20,6 +19,7 @@ from livehist.executor.protocol import (
 from livehist.model import failures
 from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
+from livehist.model.subchunks import ChunkDivision
 from livehist.model.urls import strip_credentials
 from livehist.outputs.nodes.parts import MAX_PART_COUNT
 from livehist.outputs.partial import Partial
@@ -33,8 +33,8 @@ _CHECK_INTERVAL_SECONDS = 0.25
 _EXIT_CODE_TIMEOUT_SECONDS = 1.0
 _MAX_TIMEOUT_RESTART_COUNT = 256  # Per run. Each call that a check repeats has its own `chunk_timeout`.
 
-# Takes a running chunk and the seconds of its calls, infinite after a timeout. Returns the depth of a division, or 0.
-FindDepth = Callable[[Chunk, float], int]
+# Takes a running chunk and the seconds of its calls, infinite after a timeout.
+FindDivision = Callable[[Chunk, float], ChunkDivision | None]
 
 
 def _describe_exit(exit_code: int | None) -> str:
@@ -55,7 +55,7 @@ class RunSupervisor:
         spec: RunSpec,
         settings: TemplateSettings,
         transfer_limit: TransferLimit,
-        find_depth: FindDepth | None = None,
+        find_division: FindDivision | None = None,
     ) -> None:
         self.termination: Termination | None = None
         self.has_analysis_raised = False
@@ -66,7 +66,7 @@ class RunSupervisor:
         self._timeout = spec.job.options.chunk_timeout
         self._check_interval = min(_CHECK_INTERVAL_SECONDS, self._timeout / 4)
         self._limit_failure: ChunkFailure | None = None
-        self._find_depth = find_depth
+        self._find_division = find_division
         self._division: ChunkDivision | None = None
         self._call_seconds = 0.0  # Of the running chunk, without start-up and without waiting for bytes or a core.
         self._contention_seconds: float | None = None  # The executor's total at the last check.
@@ -123,7 +123,7 @@ class RunSupervisor:
             await self._executor.send_run(self._spec)
             report, size = await self._executor.channel.receive(RunReport, self._settings.memory_limit_bytes)
             self._executor.start_transfer()
-            self._find_depth = None
+            self._find_division = None
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
             self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
@@ -178,8 +178,8 @@ class RunSupervisor:
         return self._call_seconds
 
     def _divide_chunk(self, chunk: Chunk, call_seconds: float) -> bool:
-        if self._find_depth is not None and (depth := self._find_depth(chunk, call_seconds)):
-            self._division = ChunkDivision(chunk.index, depth)
+        if self._find_division is not None:
+            self._division = self._find_division(chunk, call_seconds)
         return self._division is not None
 
     def _validate_division(self, division: ChunkDivision, unfinished_indexes: BitMap) -> None:
