@@ -5,7 +5,6 @@ executors, which return 20 MB of histograms and a checksum. A chunk that was pro
 """
 
 import argparse
-import contextlib
 import itertools
 import threading
 import time
@@ -31,8 +30,7 @@ def watch_views(query, seconds):
     """Return when each file first appeared in a view."""
     shown_times, sequence, deadline = {}, 0, time.monotonic() + seconds
     while time.monotonic() < deadline:
-        with contextlib.suppress(TimeoutError):
-            view = query.wait_for_view(sequence, timeout=1.0, outputs=["checksum"])
+        if (view := query.get_view(sequence, 1.0, ["checksum"])) is not None:
             names, sequence = [item.file for item in view.coverage], view.info.sequence
             shown_times = dict.fromkeys(names, time.monotonic()) | shown_times
             if names:

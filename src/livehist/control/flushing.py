@@ -11,5 +11,6 @@ def estimate_transfer_seconds(byte_count: int) -> float:
     return byte_count / WORKER_BYTES_PER_SECOND
 
 
-def compute_transfer_timeout(byte_count: int) -> float:
-    return MIN_TRANSFER_TIMEOUT_SECONDS + TRANSFER_TIMEOUT_FACTOR * estimate_transfer_seconds(byte_count)
+def compute_transfer_timeout(byte_count: int, entry_count: int = 0) -> float:
+    seconds = estimate_transfer_seconds(byte_count) + entry_count * SECONDS_PER_ENTRY
+    return MIN_TRANSFER_TIMEOUT_SECONDS + TRANSFER_TIMEOUT_FACTOR * seconds

@@ -1,5 +1,6 @@
 """Messages between nodes that move partials, code and plans."""
 
+from collections.abc import Iterator
 from enum import StrEnum
 
 from msgspec import Struct
@@ -110,8 +111,10 @@ class ShardTree(Struct, array_like=True):
     def height(self) -> int:
         return 1 + max((source.height for source in self.sources), default=0)
 
-    def has_worker(self, name: str) -> bool:
-        return name == self.name or any(source.has_worker(name) for source in self.sources)
+    def iter_workers(self) -> Iterator[str]:
+        yield self.name
+        for source in self.sources:
+            yield from source.iter_workers()
 
 
 class SumShard(Message):

@@ -1,5 +1,7 @@
 """The part of a sub-master that confirms its workers' claims, and moves their partials directly or in rounds."""
 
+import functools
+import math
 from collections.abc import Collection
 
 from pyroaring import BitMap
@@ -12,7 +14,7 @@ from livehist.model.job_reports import JobReport
 from livehist.model.node_messages import FlushReason
 from livehist.submaster import rounds
 from livehist.submaster.rounds import PeerGroups, Round
-from livehist.submaster.site_flush import SiteFlush
+from livehist.submaster.site_flush import MIN_LATE_SECONDS, SiteFlush
 from livehist.submaster.site_job import SiteJob
 
 FLUSH_BUDGET_BYTES = 300_000_000  # Per job: direct deliveries that are requested, or received and not merged.
@@ -31,6 +33,7 @@ class OutputCollector(Parent[SiteJob]):
         self._rounds: list[Round] = []
         self._new_rounds: list[Round] = []
         self._round_count = 0
+        self._group_rounds_until = -math.inf
 
     def get_flush(self, job_id: str) -> SiteFlush:
         if job_id not in self._flushes:
@@ -50,7 +53,8 @@ class OutputCollector(Parent[SiteJob]):
             flush.merging_bytes = byte_count
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
-        self._mark_changed(job_id)
+        if flush := self._mark_changed(job_id):
+            flush.record_delivery(sender)
         return super().accept_delivery(job_id, sender, coverage)
 
     def remove_chunks(self, job_id: str, chunks: BitMap) -> None:
@@ -119,7 +123,13 @@ class OutputCollector(Parent[SiteJob]):
             self._changed_flushes[job_id] = self.get_flush(job_id)
         return self._changed_flushes.get(job_id)
 
-    def _review_flushes(self) -> None:
+    def _review_flushes(self, now: float) -> None:
+        """A round with a late worker starts again without it, since every shard must sum the same members."""
+        for round_ in list(self._rounds):
+            late_seconds = self.get_flush(round_.job_id).compute_late_seconds(round_.entry_count)
+            if names := [name for name in round_.workers if now - self.children[name].last_received_at > late_seconds]:
+                self.abort_round(round_, names, now)
+                self._group_rounds_until = now + rounds.GROUP_ROUND_SECONDS
         self._changed_flushes |= {job_id: flush for job_id, flush in self._flushes.items() if flush.awaited}
 
     def _advance_flushes(self, now: float) -> None:
@@ -128,7 +138,7 @@ class OutputCollector(Parent[SiteJob]):
                 self.abort_round(round_, (), now)
         flushes, self._changed_flushes = self._changed_flushes, {}
         for job_id, flush in flushes.items():
-            flush.update_awaited_chunks(now)
+            flush.update_awaited_chunks(functools.partial(self._is_late, flush, now=now), now)
             if flush.awaited:
                 self._collect_partials(flush, now)
             if reason := flush.take_batch_reason(now):
@@ -149,14 +159,22 @@ class OutputCollector(Parent[SiteJob]):
         member_sizes = {
             name: size for name, size in sizes.items() if size >= SMALL_PARTIAL_BYTES and self._is_reachable(name, now)
         }
-        entry_count = max((job.ledger.holders[name].reported.entry_count for name in member_sizes), default=0)
-        if not (flush.allows_rounds and rounds.is_worthwhile(member_sizes.values(), entry_count)):
-            member_sizes = {}
-        elif rounds.may_start(member_sizes.values(), self._rounds):
-            self._start_round(job, member_sizes, entry_count, now)
+        groups = self._peer_groups.list_groups() if member_sizes else []
+        for round_groups in [[group] for group in groups] if now < self._group_rounds_until else [groups]:
+            names = {name for group in round_groups for name in group}
+            round_sizes = {name: size for name, size in member_sizes.items() if name in names}
+            entry_count = max((job.ledger.holders[name].reported.entry_count for name in round_sizes), default=0)
+            if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count):
+                sizes = {name: size for name, size in sizes.items() if name not in round_sizes}
+                if rounds.may_start(round_sizes.values(), self._rounds):
+                    self._start_round(job, round_groups, round_sizes, entry_count, now)
         for name in sizes:
-            if name not in member_sizes:
-                self._request_delivery(flush, name)
+            self._request_delivery(flush, name)
+
+    def _is_late(self, flush: SiteFlush, name: str, now: float) -> bool:
+        if (silent_seconds := now - self.children[name].last_received_at) <= MIN_LATE_SECONDS:
+            return False
+        return silent_seconds > flush.compute_late_seconds(flush.job.ledger.holders[name].reported.entry_count)
 
     def _is_transferring(self, flush: SiteFlush, name: str) -> bool:
         return (
@@ -176,10 +194,12 @@ class OutputCollector(Parent[SiteJob]):
             flush.deliveries[name] = job.compute_confirmed_claims(name), job.ledger.holders[name].reported.ready_bytes
             self._notify_child(name, job.spec.id)
 
-    def _start_round(self, job: SiteJob, sizes: dict[str, int], entry_count: int, now: float) -> None:
+    def _start_round(
+        self, job: SiteJob, names_by_group: list[list[str]], sizes: dict[str, int], entry_count: int, now: float
+    ) -> None:
         groups = [
             {name: self.children[name].report.address for name in group if self._is_reachable(name, now)}
-            for group in self._peer_groups.list_groups()
+            for group in names_by_group
         ]
         self._round_count += 1
         round_ = Round(
@@ -214,7 +234,7 @@ class OutputCollector(Parent[SiteJob]):
     def _remove_child(self, child: Child) -> None:
         super()._remove_child(child)
         self._peer_groups.remove_worker(child.name)
-        self._rounds = [round_ for round_ in self._rounds if not round_.has_worker(child.name)]
+        self._rounds = [round_ for round_ in self._rounds if child.name not in round_.workers]
         self._changed_flushes |= self._flushes
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:

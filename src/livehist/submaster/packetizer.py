@@ -107,7 +107,7 @@ class Packetizer(OutputCollector):
         for job in self._planner.iter_due_jobs(now):
             with self.isolate_errors(job.spec.id):
                 self._plan_job(job, now)
-        self._review_flushes()
+        self._review_flushes(now)
 
     def take_commands(self, now: float) -> list[Send]:
         self._advance_flushes(now)

@@ -7,13 +7,13 @@ partial's worth of bytes, and so does the sub-master. See journal/merge-path.md 
 import math
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 from pyroaring import BitMap
 
 from livehist.control.flushing import (
     SECONDS_PER_ENTRY,
     SMALL_PARTIAL_BYTES,
-    TRANSFER_TIMEOUT_FACTOR,
     WORKER_BYTES_PER_SECOND,
     compute_transfer_timeout,
     estimate_transfer_seconds,
@@ -27,10 +27,11 @@ MAX_DIRECT_COUNT = 2  # So are this many of any size, since a sub-master receive
 MAX_ENTRY_BOUND_DIRECT_COUNT = 6  # Or this many, if their dict entries cost more time than their bytes.
 MAX_RUNNING_ROUNDS = 2
 OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
+GROUP_ROUND_SECONDS = 30.0  # For this long after a worker was late, each group has a round of its own.
 FIRST_BACKOFF_SECONDS = 10.0
 
 
-@dataclass(slots=True, eq=False)
+@dataclass(eq=False)
 class Round:
     """Have the root of each of `trees` sum its shard, join the sums, and call `finish_round` or `abort_round`.
 
@@ -47,11 +48,12 @@ class Round:
 
     @property
     def fetch_timeout(self) -> float:
-        entry_seconds = self.entry_count * SECONDS_PER_ENTRY
-        return compute_transfer_timeout(self.partial_bytes) + TRANSFER_TIMEOUT_FACTOR * entry_seconds
+        return compute_transfer_timeout(self.partial_bytes, self.entry_count)
 
-    def has_worker(self, name: str) -> bool:
-        return any(tree.has_worker(name) for tree in self.trees)
+    @cached_property
+    def workers(self) -> list[str]:
+        """Its members, and the workers that sum their shards."""
+        return sorted({name for tree in self.trees for name in tree.iter_workers()})
 
     def build_contribution(self, name: str) -> Contribution:
         """A worker must be able to receive a shard from each of its sources in half of a transfer's timeout."""
@@ -68,9 +70,10 @@ def is_worthwhile(partial_sizes: Collection[int], entry_count: int = 0) -> bool:
 
 
 def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:
-    """Rounds take turns, since many at once would all end late, and exceed their timeouts."""
+    """Jobs take turns, since many rounds at once would all end late, and exceed their timeouts."""
     max_bytes = OVERTAKING_SIZE_RATIO * len(partial_sizes) * max(partial_sizes)
-    return sum(len(item.chunks_by_member) * item.partial_bytes < max_bytes for item in running) < MAX_RUNNING_ROUNDS
+    job_ids = {item.job_id for item in running if len(item.chunks_by_member) * item.partial_bytes < max_bytes}
+    return len(job_ids) < MAX_RUNNING_ROUNDS
 
 
 def build_trees(groups: list[dict[str, str]], size_by_member: Mapping[str, int]) -> list[ShardTree]:

@@ -94,6 +94,32 @@ def test_lost_contribution_aborts_the_round_and_the_others_start_another(finishe
     assert [finished_site.finish_round(index, now=0.3) for index in range(2)] == [False, True]
 
 
+def test_round_goes_on_without_a_late_member_which_follows_in_another_batch(finished_site):
+    site = finished_site
+    for now in (0.4, 0.8, 1.2, 1.6):
+        site.report_progress("abcde", now)
+        site.tick(now)
+    assert site.list_members() == [NAMES, "abcde"]
+    assert not site.finish_round(0, 1.7) and site.finish_round(1, 1.7)
+    site.take_commands(1.7)
+    assert [len(batch.coverage) for batch in site.batches] == [5]
+    site.report_progress("f", 2.0)
+    assert site.direct_names == {"f"}
+    assert site.machine.receive_partial("job", "f", Partial(site.ledger.holders["f"].claimed.copy()))
+    site.take_commands(2.1)
+    assert [len(batch.coverage) for batch in site.batches] == [5, 1]
+
+
+def test_each_group_has_its_own_round_after_a_worker_was_late(finished_site, monkeypatch):
+    monkeypatch.setattr("livehist.submaster.rounds.GROUP_SIZE", 3)
+    monkeypatch.setattr("livehist.submaster.rounds.MAX_DIRECT_BYTES", 0)
+    monkeypatch.setattr("livehist.submaster.rounds.MAX_DIRECT_COUNT", 1)
+    for now in (0.4, 0.8, 1.2, 1.6):
+        finished_site.report_progress("abcde", now)
+        finished_site.tick(now)
+    assert finished_site.list_members() == [NAMES, "abc", "de"]
+
+
 def test_revoked_chunk_rejects_the_whole_round(finished_site):
     finished_site.packetizer.remove_chunks("job", BitMap([0]))
     assert not finished_site.finish_round(0, now=0.2)
@@ -198,8 +224,8 @@ def test_few_or_small_partials_need_no_round(sizes, expected):
 
 @pytest.mark.parametrize(("member_count", "expected"), [(80, False), (5, True)])
 def test_third_round_waits_unless_it_is_much_smaller(member_count, expected):
-    running = Round("", "job", dict.fromkeys(map(str, range(80))), [], 10**7)
-    assert may_start([10**7] * member_count, [running, running]) == expected
+    running = [Round("", job_id, dict.fromkeys(map(str, range(80))), [], 10**7) for job_id in "ab"]
+    assert may_start([10**7] * member_count, running) == expected
 
 
 def test_exclusion_grows_with_consecutive_failures():
