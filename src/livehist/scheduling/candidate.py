@@ -14,7 +14,7 @@ class Candidate:
     It is a partner of the children that store the chunks in `nearby`. It must not get the chunks in `excluded`.
     `delay_seconds` is added to its finish time, for a slow link or for the time since it stopped responding.
     `Placement` sets the later fields. `load` counts the other jobs that keep it busy. `contention` is the slot time
-    that they would get there per second of this job's.
+    that they would get there per second of this job's, and `other_seconds` their backlog per slot.
     """
 
     name: str
@@ -26,6 +26,7 @@ class Candidate:
     excluded: BitMap = field(default_factory=BitMap)
     load: float = 0.0
     contention: float = 0.0
+    other_seconds: float = 0.0
     slowdown: float = 1.0
     planned: BitMap = field(default_factory=BitMap)
     started: BitMap = field(default_factory=BitMap)

@@ -69,7 +69,7 @@ class Placement:
     ) -> None:
         job = self._job
         if unplanned := self._restore_plan():
-            self._place_chunks(unplanned)
+            self._place_chunks(self._place_whole_packets(unplanned) if job.is_concentrated else unplanned)
         if replicas is not None:
             if now >= replicas.due_at or unplanned:
                 self._balance_replicas(replicas, now)
@@ -144,6 +144,22 @@ class Placement:
             )
         return unplanned
 
+    def _place_whole_packets(self, chunks: BitMap) -> BitMap:
+        """Give one packet of local `chunks` to each of the least loaded candidates. Return the remaining chunks."""
+        table = self._job.table
+        for candidate in sorted(
+            self._targets, key=lambda item: item.other_seconds + item.slot_seconds / item.slot_count
+        ):
+            if not chunks:
+                break
+            if not candidate.is_slow and (local := chunks & candidate.local):
+                weight = (
+                    constants.PACKET_SECONDS * candidate.slot_count / (self._seconds_per_weight * candidate.slowdown)
+                )
+                self._add_chunks(candidate, BitMap(table.take_prefix(table.sort_by_weight(local, math.inf), weight)))
+                chunks = chunks - candidate.planned
+        return chunks
+
     def _place_chunks(self, chunks: BitMap) -> None:
         """Equalize finish times with local chunks. A chunk that is local nowhere suits every candidate."""
         stored, shared = BitMap(), BitMap()
@@ -183,31 +199,37 @@ class Placement:
             self._add_chunks(target, chunks)
 
     def _balance_candidates(self, max_step_count: int) -> None:
-        """Move chunks away from the candidate that finishes last, until no move gains time."""
+        """Move chunks away from the candidate that finishes last, until no move gains time.
+
+        A busy worker gets its part of a concentrated job with a later grant.
+        """
         sources = [candidate for candidate in self._candidates if candidate.planned]
         if not sources or not self._targets or len(self._candidates) == 1:
             return
-        if self._job.is_concentrated and all(item.load >= 1 or item.planned for item in self._targets):
-            sources = list(filter(self._is_impaired, sources))
+        idle_targets = [item for item in self._targets if item.load < 1] if self._job.is_concentrated else self._targets
+        if not idle_targets and not (sources := list(filter(self._is_impaired, sources))):
+            return
         speeds = [self._compute_speed(item) for item in self._candidates]
         level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
         # The later plans of a long job can continue the work.
         max_step_count = min(max(int(max_step_count / max(1.0, level)), MIN_STEP_LIMIT), 2 * len(self._candidates))
         while sources and self.step_count < max_step_count:
             self.step_count += 1
-            source, earliest = max(sources, key=_get_finish_seconds), min(self._targets, key=self._rank_target)
+            source = max(sources, key=_get_finish_seconds)
+            targets = self._targets if self._is_impaired(source) else idle_targets
+            earliest = min(targets, key=self._rank_target)
             if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
                 return
-            if not any(self._move_chunks(source, *move, level) for move in self._iter_moves(source, earliest)):
+            if not any(self._move_chunks(source, *move, level) for move in self._iter_moves(source, earliest, targets)):
                 sources.remove(source)
 
-    def _iter_moves(self, source: Candidate, earliest: Candidate) -> Iterator[tuple[Candidate, BitMap]]:
+    def _iter_moves(
+        self, source: Candidate, earliest: Candidate, targets: list[Candidate]
+    ) -> Iterator[tuple[Candidate, BitMap]]:
         """Yield (target, chunks) in order of preference: a replica, a partner, and `earliest` as a last resort."""
         for get_chunks in (attrgetter("local"), attrgetter("nearby")):
-            targets = [
-                item for item in self._targets if item is not source and get_chunks(item).intersect(source.planned)
-            ]
-            if target := min(targets, key=self._rank_target, default=None):
+            options = (item for item in targets if item is not source and get_chunks(item).intersect(source.planned))
+            if target := min(options, key=self._rank_target, default=None):
                 yield target, source.planned & get_chunks(target)
         if earliest is not source and (self._is_impaired(source) or (self._is_cpu_bound and earliest.contention < 1)):
             yield earliest, source.planned
@@ -273,8 +295,6 @@ class Placement:
             if self._is_cpu_bound and not self._select_stalled_chunks(source):  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
             return max(0, reader_count * source.slot_count - len(served))
-        if job.is_concentrated and target.load >= 1:  # Its own chunks come with a later grant.
-            return 0
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))

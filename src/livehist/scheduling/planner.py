@@ -107,6 +107,7 @@ class Planner(Generic[J]):
         for candidate in candidates:
             backlogs = self._backlogs[candidate.name]
             own_seconds = max(backlogs.pop(job, 0.0), BUSY_SECONDS)
+            candidate.other_seconds = sum(backlogs.values())
             self._budget -= len(backlogs) // BACKLOGS_PER_COST
             for other, seconds in backlogs.items():
                 candidate.load += min(1.0, seconds / BUSY_SECONDS)

@@ -245,3 +245,18 @@ def test_partners_are_few_and_change_only_for_the_roots_of_a_lost_partner():
     locality.remove_worker(machine.packetizer.children[names[0]])
     after = locality.compute_partner_chunks(job)
     assert all(before[name] <= after[name] <= before[name] | before[names[0]] for name in names[1:])
+
+
+def test_concentrated_grants_of_shared_files_fill_whole_packets_at_different_workers():
+    machine, workers = start_site("abcdef", slot_count=4)
+    spec, plan = build_job([["root://server/"]] * 16)
+    grant_chunks(machine, workers, spec, build_job("abcdef" * 8)[1].chunks, now=0.0)
+    machine.tick(0.0)
+    for job_id in "xyz":
+        grant = Assignment(plan.chunks, is_concentrated=True)
+        job_directive = JobDirective(replace(spec, id=job_id), [grant], estimate=build_estimate(1.0))
+        machine.packetizer.apply_job_directive(job_id, job_directive, 0.0)
+    holders = [machine.packetizer.jobs[job_id].ledger.holders for job_id in "xyz"]
+    assert sorted((name, len(item.held)) for items in holders for name, item in items.items()) == [
+        (worker.uplink.name, 8) for worker in workers
+    ]
