@@ -32,6 +32,7 @@ from livehist.scheduling.grants import GrantSizer, count_grant_chunks, select_gr
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
+from livehist.scheduling.replicas import BalancingBudget
 from livehist.scheduling.root_rotation import RootRotation, is_crowded
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
@@ -86,6 +87,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._unattached_sites = set(site_names)  # Those that have not reported in this term.
         self._started_at = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
+        self._balancing_budget = BalancingBudget()
         self._grants = GrantSizer()
         self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
         self._queues = JobQueues()
@@ -311,7 +313,7 @@ class MasterMachine(Parent[ClusterJob]):
         for site in sites:
             site.excluded = job.availability.excluded_by_site[site.name]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
-        job.replicas.set_roots(self.children, job.availability.usable_by_replica)
+        job.replicas.prepare_plan(self.children, job.availability.usable_by_replica, self._balancing_budget)
         _, duplicates = self._planner.plan_job(job, sites, readable, overdue_by_site, now, job.replicas)
         if job.estimator.estimate.is_measured:
             job.finish_seconds = max((site.finish_seconds for site in sites), default=math.inf)

@@ -71,7 +71,7 @@ class Placement:
         if unplanned := self._restore_plan():
             self._place_chunks(self._place_whole_packets(unplanned) if job.is_concentrated else unplanned)
         if replicas is not None:
-            if now >= replicas.due_at or unplanned:
+            if replicas.is_due(bool(unplanned), now):
                 self._balance_replicas(replicas, now)
             self._hosted = BitMap() if self._is_cpu_bound else replicas.hosted
         self._balance_candidates(max_step_count)

@@ -115,7 +115,6 @@ class Planner(Generic[J]):
         placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)), replicas, now)
         self._budget -= min(job.unfinished_count // CHUNKS_PER_COST, MAX_CHUNK_COST)
-        self._budget -= 0 if replicas is None else replicas.take_cost()
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
         for candidate in candidates:
             if candidate.slot_seconds:

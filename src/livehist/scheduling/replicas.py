@@ -19,11 +19,13 @@ from livehist.scheduling.worker_speeds import WorkerSpeeds
 
 MAX_BALANCED_CHUNKS = 100_000  # The first ones in index order, which include the backlog of each late worker.
 MAX_PASS_COUNT = 6
-MAX_MOVES_PER_PASS = 4000
+MAX_OPTIONS_PER_PASS = 5000
 TIE_FACTOR = 1.001  # A move that only swaps two finish times is no gain, whatever the rounding errors.
-# In the planner's unit of cost.
-HOSTS_PER_COST = 2
-CHUNKS_PER_COST = 100
+# The leader's CPU time for balancing. A job's turn is skipped while the budget is exhausted.
+SECONDS_PER_HOST = 2e-5
+SECONDS_PER_CHUNK = 6e-7
+MAX_CPU_FRACTION = 0.1
+MAX_BURST_SECONDS = 0.1
 
 
 class Move(NamedTuple):
@@ -43,24 +45,40 @@ class _Host(NamedTuple):
     rate: float = 0.0
 
 
+class BalancingBudget:
+    """A token bucket of estimated CPU seconds, which all jobs share."""
+
+    def __init__(self) -> None:
+        self._repaid_at = -math.inf
+
+    def is_exhausted(self, now: float) -> bool:
+        return (self._repaid_at - now) * MAX_CPU_FRACTION > MAX_BURST_SECONDS
+
+    def charge_seconds(self, seconds: float, now: float) -> None:
+        self._repaid_at = max(self._repaid_at, now) + seconds / MAX_CPU_FRACTION
+
+
 class ReplicaBalancer:
     """`hosted` are the chunks whose replica it chooses."""
 
     def __init__(self, job: PlannedJob) -> None:
         self.speeds = WorkerSpeeds(job)
         self.hosted = BitMap()
-        self._cost = 0
-        self.due_at = -math.inf
+        self._due_at = -math.inf
+        self._budget = BalancingBudget()
         self._job = job
         self._sites: Mapping[str, Child] = {}
         self._chunks_by_root: Mapping[str, BitMap] = {}
 
-    def set_roots(self, sites: Mapping[str, Child], chunks_by_root: Mapping[str, BitMap]) -> None:
-        self._sites, self._chunks_by_root = sites, chunks_by_root
+    def prepare_plan(
+        self, sites: Mapping[str, Child], chunks_by_root: Mapping[str, BitMap], budget: BalancingBudget
+    ) -> None:
+        self._sites, self._chunks_by_root, self._budget = sites, chunks_by_root, budget
 
-    def take_cost(self) -> int:
-        cost, self._cost = self._cost, 0
-        return cost
+    def is_due(self, has_new_chunks: bool, now: float) -> bool:
+        if has_new_chunks:
+            self._due_at = -math.inf
+        return now >= self._due_at and not self._budget.is_exhausted(now)
 
     def list_moves(self, candidates: Sequence[Candidate], now: float) -> list[Move]:
         """Return the changes to the `planned` chunks of `candidates`, which are sites."""
@@ -71,7 +89,7 @@ class ReplicaBalancer:
             stored |= site.local
         if not replicated.intersect(unfinished):
             return []
-        self.due_at = now + max(site.finish_seconds for site in candidates) / constants.BALANCINGS_PER_FINISH_TIME
+        self._due_at = now + max(site.finish_seconds for site in candidates) / constants.BALANCINGS_PER_FINISH_TIME
         chunks = unfinished[:MAX_BALANCED_CHUNKS]
         site_rates = [self.speeds.estimate_site_rate(site.name, site.slot_count) for site in candidates]
         hosts = [
@@ -80,13 +98,13 @@ class ReplicaBalancer:
             for host in self._iter_hosts(index, site, chunks & site.local, site_rates[index])
         ]
         self.hosted = replicated & BitMap().union(BitMap(), *(host.chunks for host in hosts if host.rate))
-        self._cost += len(hosts) // HOSTS_PER_COST
+        self._budget.charge_seconds(len(hosts) * SECONDS_PER_HOST + len(chunks) * SECONDS_PER_CHUNK, now)
         if not self.hosted:
             return []
-        self._cost += len(chunks) // CHUNKS_PER_COST
         assignment = _Assignment(self._job, chunks, candidates, site_rates, hosts)
-        for _ in range(MAX_PASS_COUNT):
-            if not assignment.move_chunks():
+        stride = max(1, math.ceil(assignment.option_count / MAX_OPTIONS_PER_PASS))
+        for index in range(MAX_PASS_COUNT):
+            if not assignment.move_chunks(slice(index % stride, None, stride)) and index + 1 >= stride:
                 break
         return list(assignment.iter_moves())
 
@@ -129,7 +147,7 @@ class _Assignment:
         self._site_rates = self._slot_rates / [site.slot_share for site in sites]
         transfer_ratio = min(1.0, estimate.transfer_seconds_per_weight / estimate.seconds_per_weight)
         self._transfer_ratios = np.where(self._host_rates > 0, max(transfer_ratio, constants.MIN_TRANSFER_RATIO), 0.0)
-        # One option for each chunk and each of its hosts. Later chunks come first, since they are the last to start.
+        # One option for each chunk and each of its other hosts.
         option_chunks = np.searchsorted(self._indexes, np.concatenate([host.chunks.to_array() for host in hosts]))
         option_hosts = np.repeat(np.arange(len(hosts)), [len(host.chunks) for host in hosts])
         self._initial_sites, self._holder_sites = np.zeros(len(chunks), int), np.full(len(chunks), -1)
@@ -142,12 +160,16 @@ class _Assignment:
         self._hosts = np.searchsorted(self._host_sites, self._initial_sites)
         is_current = self._host_sites[option_hosts] == self._initial_sites[option_chunks]
         self._hosts[option_chunks[is_current]] = option_hosts[is_current]
-        is_usable = is_movable[option_chunks]
+        is_usable = is_movable[option_chunks] & (option_hosts != self._hosts[option_chunks])
         is_usable &= np.array([site.is_responsive for site in sites])[self._host_sites[option_hosts]]
         self._option_chunks, self._option_hosts = option_chunks[is_usable], option_hosts[is_usable]
 
-    def move_chunks(self) -> bool:
-        """Move each chunk that would finish earlier at another host. Return whether any has moved."""
+    @property
+    def option_count(self) -> int:
+        return len(self._option_chunks)
+
+    def move_chunks(self, options: slice) -> bool:
+        """Move each chunk that would finish earlier at the host of one of `options`. Return whether any has moved."""
         host_sites, ratios = self._host_sites, self._transfer_ratios
         host_weights = np.bincount(self._hosts, self._weights, len(host_sites))
         delays = np.array([site.delay_seconds for site in self._sites])
@@ -155,7 +177,7 @@ class _Assignment:
         own_rates = ratios * self._host_rates
         own_seconds = host_weights * own_rates + delays[host_sites]
         finish_times = own_seconds + (1 - ratios) * site_seconds[host_sites]
-        chunks, targets = self._option_chunks, self._option_hosts
+        chunks, targets = self._option_chunks[options], self._option_hosts[options]
         sources, holder_sites = self._hosts[chunks], self._holder_sites[chunks]
         needs_recall = (holder_sites == host_sites[sources]) & (holder_sites != host_sites[targets])
         recall_seconds = constants.SITE_MOVE_SECONDS + constants.REPLICA_TOLERANCE * finish_times[sources]
@@ -167,7 +189,8 @@ class _Assignment:
         margins += self._weights[chunks] * (1 - ratios[targets]) * extra_rates  # A chunk runs on one slot of its site.
         gains = finish_times[sources] - finish_times[targets] - margins
         selection = np.flatnonzero(gains > 0)
-        selection = selection[np.lexsort((-chunks[selection], -gains[selection]))][:MAX_MOVES_PER_PASS]
+        # Among equal gains, later chunks move first, since they are the last to start.
+        selection = selection[np.lexsort((-chunks[selection], -gains[selection]))]
         # Each move changes the gains of the next ones.
         own, shared, sites = own_seconds.tolist(), site_seconds.tolist(), host_sites.tolist()
         fractions, rates, site_rates = (1 - ratios).tolist(), own_rates.tolist(), self._site_rates.tolist()

@@ -76,3 +76,11 @@ def test_small_difference_in_speed_recalls_nothing():
     cluster = Cluster([(f"a{index % 4}", f"b{index // 4 % 4}") for index in range(520)], 4)
     cluster.report_speeds({"a0": 1.02})
     assert cluster.job.recalled == {}
+
+
+def test_balancing_waits_while_its_cpu_budget_is_exhausted():
+    cluster = Cluster([(f"a{index % 4}", f"b{index // 4 % 4}") for index in range(520)], 4)
+    cluster.machine._balancing_budget.charge_seconds(1.0, now=0.0)
+    cluster.job.replicas._due_at = 0.0
+    cluster.report_speeds({"a0": 4, "b0": 4})
+    assert cluster.job.recalled == {}
