@@ -43,7 +43,10 @@ cores of a loaded machine, alternately before and after the change:
 | 9c69fada, before | 46, 44, 41 | 14, 14, 13 | 5.5, 4.9, 4.1 |
 | be75016d, after | 38, 42, 47 | 12, 14, 16 | 2.6, 3.5, 6.6 |
 
-## A mistake
+## Mistakes
 
 The first version recognized a restarted worker by counters that had decreased. The kernel's idle and I/O wait times can decrease by themselves,
 and most counters are the machine's and survive the restart. Samples now carry the worker's incarnation.
+
+Under open traffic on 60 workers, the last workers of the slowest queries were blamed for 13 to 22 s of "attempts that gave no outputs". That
+part was the elapsed time of cancelled runs, including their suspensions, which were also counted as waiting. It is now their slot time.

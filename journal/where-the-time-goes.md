@@ -107,3 +107,24 @@ Registration took 124 s.
 - **A slow disk is idle for a fifth of the time,** since the query took 96 s for 77 s of transfers.
 
 The benchmark flatters merging. All files have the same events, so only about a quarter of the histogram's bins are filled, and 1.7 GB of batches took 260 MB on the workers' networks.
+
+## e5e7ffa7: open traffic on 60 workers
+
+`benchmarks.uneven.traffic --workers 60 --analysts 44 --timeline`, once: 270 queries in 180 s from 45 default processes, each with an ordinary token and no earlier query. The
+processes shared one machine of eight cores, on which the output kernels were already compiled. The column caches were empty at first, and the files had just been written.
+**All 267 queries that their owners did not cancel first completed, with right answers.** 94c0d2c had completed 12 of 69, on eight times the workers and with a heavier mix.
+
+| Queries | Count | Median | p95 | p99 or slowest | CPU, start-up, contention, waiting for bytes, in % of their slot time |
+| --- | --- | --- | --- | --- | --- |
+| Trials of up to 30 files | 150 | 0.58 | 2.8 | 3.6 | All trials: 42, 34, 23, 3 |
+| Scans of whole data sets | 33 | 1.7 | 8.6 | 11.5 | All whole data sets: 52, 8, 32, 15 |
+| The burst of six `combinatorics` | 6 | 17.1 | | 17.9 | 55, 7, 34, 26 |
+| All that were not to be cancelled | 257 | 0.90 | 10.9 | 25.8 | |
+
+Those shares overlap: start-up is partly CPU time, and a query also waits for bytes without a slot. The mean worker spent 25% computing, 14% in the kernel, 13% sending and merging,
+5% stolen, 2% waiting within chunks and 40% without chunks. The leader used 0.33 cores, and views were at most 4.5 s apart.
+
+- **The slow scans were the first ones, and had a long tail.** In the slowest, half of the workers had finished at 2.4 s, 90% at 8.5 and the last at 11.2. The last workers were all at the site with
+  the most data, and had waited 3 to 4 s for bytes from other nodes.
+- **The slowest trials had a large result or a costly chunk.** Of 3.6 s for 22 MB, 2.2 to 2.5 s followed the last chunk.
+- **Fresh pages are the largest single cost.** Zeroing them took 16% of one worker's busy time in `perf` samples.

@@ -22,7 +22,7 @@ class WorkRecord(Struct, array_like=True, gc=False):
     """What one worker has done for one job. Times are Unix times on its clock.
 
     `running_since` is the start of its oldest unfinished run, and `running_file` its current file once it is slow.
-    `wasted_seconds` is the duration of the runs that gave no outputs, and `last_chunk_index` is in the last other one.
+    `wasted_seconds` is the slot time of the runs that gave no outputs, and `last_chunk_index` is in the last other one.
     """
 
     slot_count: int

@@ -21,7 +21,7 @@ _CAUSE_BY_REASON: dict[str, str] = {
     WaitReason.BYTES: "waited for bytes from other nodes",
     WaitReason.MEMORY: "waited for memory",
     WaitReason.STARTUP: "waited for its executors to start",
-    WaitReason.CONTENTION: "shared its cores with other processes",
+    WaitReason.CONTENTION: "waited for a core",
 }
 _REASONS_WITHOUT_SLOT = WaitReason.ORDER, WaitReason.SUSPENSION
 

@@ -65,11 +65,11 @@ class Recorder:
             self._records[job_id] = WorkRecord(self._slot_count, now)
         self._changed_job_ids[job_id] = None
 
-    def finish_run(self, run_id: int, coverage: BitMap | None) -> None:
-        """`coverage` has the chunks that gave outputs."""
+    def finish_run(self, run_id: int, coverage: BitMap | None, active_seconds: float) -> None:
+        """`coverage` has the chunks that gave outputs. `active_seconds` excludes suspensions."""
         now = time.time()
         self._count_busy_time(now)
-        _, job_id, chunks, started_at = self._runs.pop(run_id)
+        _, job_id, chunks, _ = self._runs.pop(run_id)
         event_count = sum(chunk.stop - chunk.start for chunk in chunks if coverage and chunk.index in coverage)
         self._event_count += event_count
         if record := self._records.get(job_id):
@@ -78,9 +78,9 @@ class Recorder:
                 record.first_finished_at, record.last_finished_at = record.first_finished_at or now, now
                 record.last_chunk_index = coverage.max()
                 record.event_count += event_count
-                record.longest_run_seconds = max(record.longest_run_seconds, now - started_at)
+                record.longest_run_seconds = max(record.longest_run_seconds, active_seconds)
             else:
-                record.wasted_seconds += now - started_at
+                record.wasted_seconds += active_seconds
 
     def annotate_report(self, report: Report) -> None:
         now = time.time()

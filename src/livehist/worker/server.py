@@ -236,7 +236,7 @@ class WorkerServer:
         del self._run_tasks[run]
         self._last_run_ended_at = get_time()
         result = RunResult() if task.cancelled() else task.result()
-        self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None)
+        self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None, run.active_seconds)
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
         with isolate_job_errors(events.job_id, self._machine.fail_job):
             if result.division is not None:

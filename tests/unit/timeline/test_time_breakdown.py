@@ -41,7 +41,7 @@ class Worker:
         self.counters[Counter.DISK_READ_BYTES] += is_running * 100e6 * STEP_SECONDS
         if is_running and seconds >= self.stop_seconds:
             finished, self.stop_seconds = BitMap([self.chunk_indexes.pop(0)]), None
-            self.recorder.finish_run(0, finished)
+            self.recorder.finish_run(0, finished, self.chunk_seconds)
             cpu_seconds = self.chunk_seconds if self.activity is Counter.COMPUTING else 1.0
             usage = Usage(1, slot_seconds=self.chunk_seconds, cpu_seconds=cpu_seconds)
             events = [JobEvents("job", 1, usage, waiting_seconds=self.waiting_seconds)]
@@ -123,6 +123,18 @@ def test_last_worker_has_its_cause(monkeypatch, options, waiting_seconds, cause)
     assert (last.name, last.seconds, last.cause) == ("worker9", 12.5, cause)
     assert last.excess_seconds >= 8
     assert (other.seconds, other.cause) == (4.5, "none")
+
+
+def test_suspension_of_a_cancelled_run_is_not_blamed_on_the_attempt(monkeypatch):
+    late_worker = Worker(9, start_seconds=8.5)
+    late_worker.waiting_seconds = {WaitReason.SUSPENSION: 7.5 / 4}
+    cluster = Cluster([late_worker, *map(Worker, range(9))], monkeypatch)
+    late_worker.recorder.start_run(1, "job", [SimpleNamespace(index=1, file=SimpleNamespace(name="events.root"))])
+    cluster.run_until(8)
+    late_worker.recorder.finish_run(1, None, active_seconds=0.5)
+    cluster.run_until(13)
+    last = cluster.build_breakdown().last_workers[0]
+    assert (last.cause, last.excess_seconds) == ("ran other queries", 7.5)
 
 
 def test_running_query_shows_the_worker_that_holds_it_without_credentials(monkeypatch):
