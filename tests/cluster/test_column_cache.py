@@ -14,10 +14,7 @@ def test_users_share_cached_lzma_columns_that_no_analysis_can_access(tmp_path):
     write_ttree(tmp_path / "a.root", COLUMNS, uproot.LZMA(1))
     with livehist.LocalCluster({"a": tmp_path}, workers_per_site=1) as cluster:
         cluster.connect().register_dataset("sample", "a.root")
-        for _ in range(2):
-            assert (
-                cluster.connect().submit(lambda events: events.tolist(), "sample").result().outputs == COLUMNS.tolist()
-            )
+        assert cluster.connect().submit(lambda events: events.tolist(), "sample").result().outputs == COLUMNS.tolist()
         deadline = time.monotonic() + 30
         while len(paths := list(cluster.state_directory.glob("**/columns/*"))) < len(COLUMNS.fields):
             assert time.monotonic() < deadline

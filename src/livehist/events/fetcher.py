@@ -27,7 +27,7 @@ BATCH_BYTES = 16 << 20  # The first columns are decoded, and their stored bytes 
 
 def _select_cache_reader(source: Source, index: FileIndex) -> ReadCachedBlocks | None:
     """A path is read directly, unless the column cache has the chunk's blocks or would transcode them at once."""
-    if is_local(source) and not (source.has_cached_blocks or (source.is_reused and index.is_lzma)):
+    if is_local(source) and not (source.has_cached_blocks or (source.transcodes_lzma and index.is_lzma)):
         return None
     return source.read_cached_blocks
 
@@ -152,7 +152,7 @@ class BlockFetcher:
     def _fetch_blocks(self, block_ranges: list[BlockRange]) -> None:
         if (read_cached_blocks := self._read_cached_blocks) is not None:
             source, is_lzma = self.source, self.index.is_lzma
-            omits_misses = is_local(source) and not (is_lzma and source.is_reused)
+            omits_misses = is_local(source) and not (is_lzma and source.transcodes_lzma)
             for batch in batch_cacheable_ranges(block_ranges):
                 with self._measure_wait():
                     entries = read_cached_blocks(BlockRequest(batch, is_lzma, self.predicted_names, omits_misses))

@@ -122,7 +122,7 @@ class FileSource:
 
     read_cached_blocks: ReadCachedBlocks | None = None
     start_read: StartRangesRead | None = None
-    has_cached_blocks = is_reused = False  # See `ReadHints`.
+    has_cached_blocks = is_reused = transcodes_lzma = False  # See `ReadHints`.
     track_read: AbstractContextManager[None] = nullcontext()  # Entered while the caller waits for the storage.
 
     def __init__(

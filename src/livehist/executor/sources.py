@@ -241,6 +241,7 @@ class RunSources:
         has_cached_blocks, is_reused = index in hints.cached_chunks, index in hints.reused_chunks
         if isinstance(source, FileSource):
             source.has_cached_blocks, source.is_reused = has_cached_blocks, is_reused
+            source.transcodes_lzma = hints.has_disk_cache and (is_reused or self._caches_first_reads)
         else:
             self._daemon_sources[file].set_cached(has_cached_blocks or is_reused or self._caches_first_reads)
         return source

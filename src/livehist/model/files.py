@@ -118,7 +118,8 @@ class ReadHints(Struct, frozen=True, array_like=True):
     is_guess: bool = True
     cached_chunks: frozenset[int] = frozenset()  # The column cache has some of their blocks.
     reused_chunks: frozenset[int] = frozenset()  # Another job has read them recently.
-    caches_first_reads: bool = True  # Of URLs and other nodes. See `CachePolicy`.
+    caches_first_reads: bool = True  # See `CachePolicy`.
+    has_disk_cache: bool = False  # Without it, nothing is transcoded.
 
 
 class ColumnPrediction(Struct, frozen=True, array_like=True):

@@ -29,7 +29,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.codec import encode
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions, Usage
-from livehist.worker.reads import idle_queue
+from livehist.worker.reads import cache_policy, idle_queue
 from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.service import (
     MAX_CALLS_PER_SLOT_AND_ROOT,
@@ -91,12 +91,6 @@ class Worker:
         path = write_file(self.directory / "sample", columns)
         return replace(describe_file(str(path), path.name, "Events", self.root.index_directory), replicas=(replica,))
 
-    def transcode_columns(self, file, expected=COLUMNS):
-        """Read `file` as a job that follows another."""
-        earlier_spec = RunSpec(build_job("earlier"), [Chunk(0, 0, "data", file, 0, ENTRY_COUNT)], [None])
-        self.service.finish_run(earlier_spec, SERVERS, frozenset(NAMES), Usage(chunk_count=1))
-        self.check_columns(file, expected=expected)
-
     def call_daemon(self, request):
         return self.runner.run(self.service.serve_read(self.spec, SERVERS, request))
 
@@ -126,11 +120,22 @@ def worker(tmp_path):
 def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, replica):
     file = worker.add_file(write_lzma, replica)
     monkeypatch.delattr(compression, "_decode_xz")  # Only a reader process can decompress now.
-    worker.transcode_columns(file)
+    worker.check_columns(file)
     worker.stop()
     worker.start()
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == (file.replicas == ("remote",))
+
+
+@pytest.mark.parametrize("replica", ["local", "remote"])
+def test_large_job_transcodes_only_what_another_has_read(worker, monkeypatch, replica):
+    monkeypatch.setattr(cache_policy, "MAX_SMALL_CHUNK_BYTES", 0)
+    monkeypatch.setattr(worker.cache, "save_ranges", save_ranges := mock.Mock(wraps=worker.cache.save_ranges))
+    worker.check_columns(file := worker.add_file(write_lzma, replica))
+    worker.service.finish_run(worker.spec, SERVERS, frozenset(NAMES), Usage(chunk_count=1, cpu_seconds=1))
+    assert not save_ranges.called and worker.service.idle_queue._dispatcher is None
+    monkeypatch.delattr(compression, "_decode_xz")
+    worker.check_columns(file, "next")
 
 
 @pytest.fixture
@@ -147,7 +152,7 @@ def scan_sample(worker, monkeypatch):
 
 
 def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
-    worker.transcode_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
+    worker.check_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
     hashed = scan_sample("local", ScanDepth.CONTENT)
     assert hashed.revisions != unhashed.revisions
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
@@ -156,18 +161,18 @@ def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
 
 def test_entry_from_other_blocks_is_rejected_once_its_file_is_hashed(worker, scan_sample, monkeypatch):
     monkeypatch.setattr(worker.cache, "save_ranges", save_ranges := mock.Mock(wraps=worker.cache.save_ranges))
-    worker.transcode_columns(scan_sample("local", ScanDepth.INDEX))
+    worker.check_columns(scan_sample("local", ScanDepth.INDEX))
     file, (block_range, *_), (entry, *_) = save_ranges.call_args.args
     content = transcoding.decode_transcoded(entry)
     other_content = replace(content, checksums=[1] * len(content.checksums), data=memoryview(bytes(64)))
     worker.cache.save_entries({column_cache.compute_key(file, block_range): encode(other_content)})
     save_ranges.reset_mock()
-    worker.transcode_columns(scan_sample("local", ScanDepth.CONTENT))
+    worker.check_columns(scan_sample("local", ScanDepth.CONTENT), "next")
     assert [call.args[1] for call in save_ranges.call_args_list] == [[block_range]]
 
 
 def test_unhashed_remote_file_is_transferred_again_but_decompressed_once(worker, scan_sample, monkeypatch):
-    worker.transcode_columns(file := scan_sample("remote", ScanDepth.INDEX))
+    worker.check_columns(file := scan_sample("remote", ScanDepth.INDEX))
     monkeypatch.delattr(compression, "_decode_xz")
     monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == 1 + len(NAMES)
@@ -225,7 +230,7 @@ def test_busy_worker_runs_background_tasks_only_within_their_budget(monkeypatch,
 def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
     values = np.random.default_rng(1).exponential(30, ak.sum(COLUMNS.nMuon)).astype(np.float16).astype(np.float32)
     columns = ak.with_field(COLUMNS, ak.unflatten(values, COLUMNS.nMuon), "Muon_pt")
-    worker.transcode_columns(worker.add_file(write_lzma, "local", columns), expected=columns)
+    worker.check_columns(worker.add_file(write_lzma, "local", columns), expected=columns)
     worker.stop()
     with uproot.open(worker.directory / "sample") as file:
         basket_bytes = sum(file["Events"][name].compressed_bytes for name in ["nMuon", *NAMES])
@@ -234,7 +239,7 @@ def test_cached_columns_are_smaller_than_their_lzma_baskets(worker):
 
 def test_file_service_sends_what_its_node_has_transcoded(worker, monkeypatch):
     file = worker.add_file(write_lzma, "local")
-    worker.transcode_columns(file)
+    worker.check_columns(file)
     worker.stop()
     worker.network.service.close()
     worker.network.service = FileService([replace(worker.root, name="remote")], 1, column_cache=worker.cache)
@@ -261,7 +266,7 @@ def test_torn_corrupt_swapped_and_deleted_files_are_replaced(worker):
 @pytest.mark.parametrize("replica", ["local", "remote"])
 @pytest.mark.parametrize("change_file", [Path.unlink, lambda path: write_lzma(path, build_columns(2))])
 def test_cached_file_that_is_deleted_or_changed_fails_the_next_job(worker, replica, change_file):
-    worker.transcode_columns(file := worker.add_file(write_lzma, replica))
+    worker.check_columns(file := worker.add_file(write_lzma, replica))
     change_file(worker.directory / file.name)
     with pytest.raises(ReadError):
         worker.check_columns(file, "next")
@@ -270,7 +275,7 @@ def test_cached_file_that_is_deleted_or_changed_fails_the_next_job(worker, repli
 @pytest.mark.parametrize("replica", ["local", "remote"])
 def test_rewritten_file_is_not_served_from_the_cache(worker, replica):
     for columns in (COLUMNS, build_columns(2)):
-        worker.transcode_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
+        worker.check_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
 
 
 @pytest.mark.parametrize("write_file", [write_ttree, write_lzma])

@@ -61,13 +61,14 @@ class CachePolicy:
     def is_small(self, job_id: str) -> bool:
         return self._get_job(job_id).is_small
 
-    def admit_bytes(self, job_id: str, chunk: Chunk, byte_count: int) -> bool:
+    def admit_bytes(self, job_id: str, chunk: Chunk, byte_count: int, is_path: bool = False) -> bool:
         """Return whether the job stays small if `byte_count` more bytes of `chunk` are cached at their first read."""
         if (job := self._get_job(job_id)).is_small and byte_count:
             job.admitted_bytes += byte_count
             job.admitted_bytes_by_chunk[chunk.index] += byte_count
             is_chunk_small = job.admitted_bytes_by_chunk[chunk.index] <= MAX_SMALL_CHUNK_BYTES
-            job.is_small = is_chunk_small and job.admitted_bytes <= MAX_ADMITTED_BYTES
+            max_bytes = MAX_READ_BYTES_PER_SLOT * self._slot_count if is_path else MAX_ADMITTED_BYTES
+            job.is_small = is_chunk_small and job.admitted_bytes <= max_bytes
         return job.is_small
 
     def allows_transcoding(self, job_id: str, is_reused: bool) -> bool:

@@ -149,6 +149,7 @@ class ReadService:
             frozenset(item[0].index for item in zip(spec.chunks, spec.locations, strict=True) if is_cached(*item)),
             frozenset(chunk.index for chunk in spec.chunks if self._is_reused(job, chunk)),
             self._policy.is_small(job.id),
+            self._cache.is_persistent,
         )
         return replace(spec, hints=hints)
 
@@ -220,13 +221,13 @@ class ReadService:
         prediction = ColumnPrediction(names, chunk.start, chunk.stop)
         encoded = (await replica.read_index(prediction))[0] if is_local else await self._load_cached_index(replica)
         index = decode_record(encoded or b"", FileIndex)
-        if index is None or index.metadata_stream is not None:  # Parquet has no ROOT frames.
+        if index is None or index.is_lzma or index.metadata_stream is not None:  # Parquet has no ROOT frames.
             return
         for block_ranges in batch_cacheable_ranges(plan_prediction(index, prediction, SharedSpans())):
             entry_by_range = await self._load_cached_blocks(replica, block_ranges)
             if is_local:
                 entry_by_range |= await _read_missing_blocks(replica, block_ranges, entry_by_range)
-            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=not index.is_lzma)
+            entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=True)
             is_faster = any(itertools.starmap(is_transcoded, entry_by_range.items()))
             if entry_by_range:
                 self._policy.record_transcoding(job_id, is_faster)
@@ -332,13 +333,17 @@ class ReadService:
         """A corrupt block range is served as it was read, so that the executor reports it with its branch's name."""
         entry_by_range = await self._load_cached_blocks(replica, request.block_ranges)
         missing_ranges = [block_range for block_range in request.block_ranges if block_range not in entry_by_range]
-        is_reused, byte_count = chunk.index in spec.hints.reused_chunks, sum(item.byte_count for item in missing_ranges)
-        if request.is_lzma and is_reused:  # Transcoding adds little to so slow a decompression.
+        is_path = isinstance(replica, LocatedReplica) and _is_path(replica.opening.location)
+        is_admitted = not request.omits_misses and (
+            chunk.index in spec.hints.reused_chunks
+            or self._policy.admit_bytes(spec.job.id, chunk, sum(item.byte_count for item in missing_ranges), is_path)
+        )
+        if is_admitted and request.is_lzma and self._cache.is_persistent:  # Transcoding adds little to its decoding.
             entry_by_range |= await _read_missing_blocks(replica, request.block_ranges, entry_by_range)
             entry_by_range |= await self._transcode_blocks(replica, entry_by_range, requires_speedup=False)
-            if isinstance(replica, LocatedReplica) and _is_path(replica.opening.location):
+            if is_path and missing_ranges:
                 self._cache.save_entries({compute_marker_key(chunk): b""})
-        elif not request.omits_misses and (is_reused or self._policy.admit_bytes(spec.job.id, chunk, byte_count)):
+        elif is_admitted:
             entry_by_range |= await self._fetch_blocks(replica, missing_ranges)
         return [entry_by_range.get(block_range, b"") for block_range in request.block_ranges]
 
