@@ -34,26 +34,30 @@ def _run_child(function: Callable[[], T], directory: str) -> T:
     sys.stdin = sys.stdout = sys.stderr = open(os.devnull, "r+")  # noqa: SIM115
     for descriptor in range(3):
         os.dup2(sys.stdout.fileno(), descriptor)
-    FileProtection(os.path.realpath(directory)).install_patches()
     # In the forking thread, OpenMP would wait for the threads of the parent's pool.
-    return ThreadPoolExecutor(1).submit(function).result()
+    return ThreadPoolExecutor(1).submit(FileProtection(os.path.realpath(directory)).call_function, function).result()
 
 
-def _may_be_deadlocked(pid: int) -> bool:
+def _may_be_deadlocked(process: psutil.Process, thread_ids: list[int]) -> bool:
     """Return False if a thread waits for a command, a timer, a file or the network. Only Linux tells."""
-    process, functions = psutil.Process(pid), {path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/wchan")}
+    functions = {Path(f"/proc/{process.pid}/task/{thread_id}/wchan").read_text() for thread_id in thread_ids}
     may_wait_for_locks = functions == {"0"} or all("futex" in name for name in functions)  # "0" is running or hidden.
     return may_wait_for_locks and process.status() == psutil.STATUS_SLEEPING and not process.children()
 
 
-def _wait_while_busy(receiver: Connection, pid: int, timeout_seconds: float) -> None:
+def _wait_while_busy(receiver: Connection, pid: int, timeout_seconds: float, ignored_thread_ids: set[int]) -> None:
+    """A library such as XRootD restarts its polling threads in a fork. Those are busy even in a deadlock."""
     deadline, cpu_seconds, is_deadlocked = time.monotonic() + timeout_seconds, -1.0, False
     while not receiver.poll(min(_IDLE_TIMEOUT_SECONDS, timeout_seconds)):
         if time.monotonic() > deadline:
             raise TimeoutError
         with suppress(psutil.Error, OSError):
-            previous_seconds, cpu_seconds = cpu_seconds, sum(psutil.Process(pid).cpu_times()[:2])
-            is_deadlocked = cpu_seconds == previous_seconds and _may_be_deadlocked(pid)
+            process = psutil.Process(pid)
+            threads = [item for item in process.threads() if item.id not in ignored_thread_ids]
+            previous_seconds, cpu_seconds = cpu_seconds, sum(item.user_time + item.system_time for item in threads)
+            is_deadlocked = cpu_seconds == previous_seconds and _may_be_deadlocked(
+                process, [item.id for item in threads]
+            )
         if is_deadlocked:
             raise ChildProcessError
 
@@ -67,12 +71,14 @@ def call_in_child(function: Callable[[], T], directory: str, timeout_seconds: fl
     receiver, sender = Pipe(duplex=False)
     if (pid := os.fork()) == 0:
         try:
+            sender.send({thread.id for thread in psutil.Process().threads()})
             sender.send(_run_child(function, directory))
         finally:
             os._exit(0)
     sender.close()
     try:
-        _wait_while_busy(receiver, pid, timeout_seconds)
+        _wait_while_busy(receiver, pid, timeout_seconds, set())
+        _wait_while_busy(receiver, pid, timeout_seconds, receiver.recv())
         result: T = receiver.recv()
         return result
     except EOFError:

@@ -3,7 +3,6 @@
 import ast
 import builtins
 import dis
-import itertools
 import random
 import sys
 import traceback
@@ -12,7 +11,7 @@ from inspect import getattr_static
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler, list_code_names
 
@@ -32,7 +31,6 @@ class Setting(NamedTuple):
     name: str
     is_call: bool = False
     is_statement: bool = False  # A call whose result is discarded.
-    has_arguments: bool = True
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -48,14 +46,12 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
             scope = scope or name
         case ast.Call(func=ast.Name(id="setattr"), args=[_, attribute, _]):
             yield Setting(scope, "", f".{attribute.value!s}" if isinstance(attribute, ast.Constant) else ANY_ATTRIBUTE)
-        case ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee) as call):
+        case (
+            ast.Expr(value=ast.Call(func=ast.Name() | ast.Attribute() as callee))
+            | ast.Call(func=ast.Name() | ast.Attribute() as callee)
+        ):
             owner, _, name = ast.unparse(callee).rpartition(".")
-            yield Setting(
-                scope, owner, name, is_call=True, is_statement=True, has_arguments=bool(call.args or call.keywords)
-            )
-        case ast.Call(func=ast.Name() | ast.Attribute() as callee):
-            owner, _, name = ast.unparse(callee).rpartition(".")
-            yield Setting(scope, owner, name, is_call=True, has_arguments=bool(node.args or node.keywords))
+            yield Setting(scope, owner, name, is_call=True, is_statement=isinstance(node, ast.Expr))
         case ast.Assign(value=value) | ast.AnnAssign(value=value) if value and _is_set(value):
             for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
                 for item in getattr(target, "elts", [target]):
@@ -105,16 +101,6 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
     return {name for name in names if name.removeprefix(".") not in read_names}
 
 
-def _may_pass_arguments(outer_code: CodeType, name: str) -> bool:
-    """Return whether the code uses the global or attribute `name` other than to call it without arguments."""
-    codes = iter_code_objects(outer_code)
-    instructions = (item for code in codes for item in dis.get_instructions(code) if item.opname != "PUSH_NULL")
-    return any(
-        item.opcode in dis.hasname and item.argval == name and not ("CALL" in following.opname and following.arg == 0)
-        for item, following in itertools.pairwise(instructions)
-    )
-
-
 class ScriptCalls:
     """What the script does other than calling the analysis: its `settings`, and the user's `code` that it may run.
 
@@ -132,6 +118,14 @@ class ScriptCalls:
         ]
         self._values = [*pickler.objects.values(), *namespace.values()]
         self._values += [value for name in module_names for _, value in iter_variables(name)]
+        classes = (
+            item for item in namespace.values() if issubclass(type(item), type) and item.__module__ == "__main__"
+        )
+        self._values += [
+            item.__func__ if isinstance(item, classmethod | staticmethod) else item
+            for owner in classes
+            for item in vars(owner).values()
+        ]
         self._module_names, self._callees = module_names, list[Any]()
         self._functions_by_name: dict[str, list[FunctionType]] = {}
         for function in filter(self._is_setter, self._values):
@@ -153,14 +147,6 @@ class ScriptCalls:
         for code, namespace in self.code.items():
             values += _list_named_values(code, namespace, lambda _: True)
         return any(value is function for value in values for function in functions)
-
-    def has_call_without_arguments(self, name: str) -> bool:
-        return any(item.name == name and item.is_statement and not item.has_arguments for item in self.settings)
-
-    def may_pass_arguments(self, name: str) -> bool:
-        """Return whether the script or its `code` may call a function `name` with arguments."""
-        calls = (setting for setting in self.settings if setting.is_call and setting.name == name)
-        return any(call.has_arguments for call in calls) or any(_may_pass_arguments(code, name) for code in self.code)
 
     def list_explicit_names(self, strings: Container[str]) -> list[str]:
         """Return those of `strings` that the script assigns, directly or through a setter.

@@ -1,7 +1,7 @@
 """Keeps code that a child of the client repeats from destroying the client's files.
 
 A module's top level may empty its output directory or truncate a log. The user ran that once, and has written results
-since. The child therefore skips such removals, and writes to copies.
+since. The child therefore skips such removals, and writes to copies. Landlock denies them to commands and C code.
 """
 
 import builtins
@@ -9,10 +9,18 @@ import functools
 import io
 import itertools
 import os
+import posix
 import shutil
 import sys
+import tempfile
 from collections.abc import Callable
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from livehist.system.landlock import deny_destruction
+
+T = TypeVar("T")
 
 _WRITE_FLAGS = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
@@ -22,16 +30,33 @@ def _is_below(path: str, directories: set[str]) -> bool:
 
 
 class FileProtection:
-    """Applies to Python's file functions. The child owns only `directory` and the paths that it creates."""
+    """The child owns only `directory` and the paths that it creates. Create this before any thread is restricted."""
 
     def __init__(self, directory: str) -> None:
         self._directory, self._names = directory, map(str, itertools.count())
         self._own_paths, self._removed_paths = {directory}, set[str]()
         self._copy_by_path: dict[str, str] = {}
+        self._pid, self._unrestricted_thread = os.getpid(), ThreadPoolExecutor(1)
+        self._unrestricted_thread.submit(int).result()
         self._open_file, self._remove_tree = builtins.open, shutil.rmtree
         self._is_removing_own_tree = False
 
-    def install_patches(self) -> None:
+    def call_function(self, function: Callable[[], T]) -> T:
+        """Landlock restricts only the calling thread, and what that starts."""
+        self._install_patches()
+        os.makedirs(temporary_directory := os.path.join(self._directory, ".temporary"), exist_ok=True)
+        tempfile.gettempdir()
+        os.putenv("TMPDIR", temporary_directory)  # Only for commands, such as a compiler.
+        with suppress(OSError):  # The kernel lacks Landlock.
+            deny_destruction(self._directory)
+        return function()
+
+    def _call_unrestricted(self, call: Callable[..., T], *arguments: Any, **keywords: Any) -> T:
+        if os.getpid() != self._pid:  # A fork lacks the thread.
+            return call(*arguments, **keywords)
+        return self._unrestricted_thread.submit(call, *arguments, **keywords).result()
+
+    def _install_patches(self) -> None:
         handler_by_name: dict[str, Callable[..., Any]] = {
             "open": self._open_descriptor,
             "mkdir": self._create_directory,
@@ -41,11 +66,14 @@ class FileProtection:
         handler_by_name |= dict.fromkeys(["link", "symlink"], self._link_path)
         handler_by_name |= dict.fromkeys(["rename", "replace"], self._rename_path)
         for name, handler in handler_by_name.items():
-            setattr(os, name, functools.partial(handler, getattr(os, name)))
+            setattr(os, name, functools.partial(handler, functools.partial(self._call_unrestricted, getattr(os, name))))
         builtins.open = io.open = functools.partial(self._open_stream)
         for module_name, name in (("bz2", "_builtin_open"), ("tarfile", "bltn_open")):  # They hold the original.
             if module_name in sys.modules:
                 setattr(sys.modules[module_name], name, builtins.open)
+        for method in vars(tempfile._TemporaryFileCloser).values():  # type: ignore[attr-defined]
+            if defaults := getattr(method, "__defaults__", None):  # They hold the original too.
+                method.__defaults__ = tuple(os.unlink if item is posix.unlink else item for item in defaults)
         shutil.rmtree = self._remove_directory  # type: ignore[assignment]
 
     def _resolve_path(self, path: Any) -> str:
@@ -74,6 +102,8 @@ class FileProtection:
 
     def _open_stream(self, file: Any, mode: str = "r", *arguments: Any, **keywords: Any) -> Any:
         file = self._redirect_path(file, not set("wax+").isdisjoint(mode), keeps_content=set("wx").isdisjoint(mode))
+        if "w" in mode and not keywords.get("opener"):  # An opener calls `os.open`.
+            return self._call_unrestricted(self._open_file, file, mode, *arguments, **keywords)
         return self._open_file(file, mode, *arguments, **keywords)
 
     def _open_descriptor(

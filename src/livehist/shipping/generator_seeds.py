@@ -4,7 +4,6 @@ import hashlib
 import random
 import threading
 from collections.abc import Sequence
-from typing import Any, cast
 
 import numpy as np
 
@@ -12,7 +11,6 @@ from livehist.shipping.explicit_settings import ScriptCalls
 
 _BLOCK_WORD_COUNT, _MAX_BLOCK_COUNT = 1 << 18, 100
 _COMPARED_WORD_COUNT = 8
-_MAX_SEED_WORD_COUNT = 600  # Entropy has 624.
 
 # By generator, its state at the first submission since it was last seeded: 624 words and a position.
 _first_states: dict[str, Sequence[int]] = {}
@@ -37,39 +35,11 @@ def _is_continuation(first_state: Sequence[int], state: Sequence[int]) -> bool:
     return False
 
 
-def _has_integer_seed(state: Sequence[int]) -> bool:
-    """Return whether nothing was drawn since `np.random.seed` of an integer, which is then the first word."""
-    seeded_state: Any = np.random.RandomState(state[0]).get_state()
-    return bool(list(state[:-1]) == seeded_state[1].tolist())
-
-
-def _has_entropy_seed(state: Sequence[int]) -> bool:
-    """Return whether `state` is that of a `seed()` without an argument.
-
-    It inverts the Mersenne Twister's `init_by_array`, which repeats the few words of a seed to fill the state.
-    """
-
-    def scramble_words(words: Any, factor: int) -> Any:
-        return (words[:-1] ^ (words[:-1] >> 30)) * np.uint32(factor)
-
-    words, initial_state = np.array(state[2:-1], np.uint32), cast(Any, np.random.RandomState(19650218).get_state())
-    words = (words[1:] + np.arange(3, 624, dtype=np.uint32)) ^ scramble_words(words, 1566083941)
-    seed_words = words[1:] - (initial_state[1][4:] ^ scramble_words(words, 1664525))
-    return state[0] == 1 << 31 and len(np.unique(seed_words)) > _MAX_SEED_WORD_COUNT
-
-
 def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
     """Return a digest for each global generator that the script seeds. The state of another is random in every run.
 
     A generator does not keep its seed. Its digest stays while the script only draws, so that two queries agree.
     """
-    may_use_entropy = calls.has_call_without_arguments("seed")
-    has_arguments = may_use_entropy and calls.may_pass_arguments("seed")
-
-    def is_seeded(state: Sequence[int]) -> bool:
-        """A call under another name, as of an alias, has unknown arguments."""
-        return not may_use_entropy or (not _has_entropy_seed(state) if has_arguments else _has_integer_seed(state))
-
     states: dict[str, Sequence[int]] = {}
     if calls.has_call(random, "seed"):
         states["random"] = random.getstate()[1]
@@ -80,5 +50,4 @@ def compute_generator_digests(calls: ScriptCalls) -> dict[str, bytes]:
         for name, state in states.items():
             if name not in _first_states or not _is_continuation(_first_states[name], state):
                 _first_states[name] = state
-        names = [name for name in states if is_seeded(_first_states[name])]
-        return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in names}
+        return {name: hashlib.sha256(repr(_first_states[name]).encode()).digest()[:16] for name in states}

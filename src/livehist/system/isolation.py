@@ -12,7 +12,7 @@ from pathlib import Path
 
 from livehist.system.access_rules import Access, Rules
 from livehist.system.landlock import apply_landlock_rules
-from livehist.system.linux import call_libc, set_process_option
+from livehist.system.linux import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
 from livehist.system.mounts import DEVICES, apply_mount_rules
 from livehist.system.seccomp import deny_system_calls
 from livehist.tasks import NICE_INCREMENT
@@ -20,7 +20,7 @@ from livehist.tasks import NICE_INCREMENT
 MOUNT_NAMESPACE, LANDLOCK = "mount namespace", "Landlock"
 MECHANISMS = [MOUNT_NAMESPACE, LANDLOCK]
 
-_PR_SET_DUMPABLE, _PR_SET_NO_NEW_PRIVS = 4, 38
+_PR_SET_DUMPABLE = 4
 _CAPABILITY_VERSION_3, _CAP_DAC_OVERRIDE = 0x20080522, 1 << 1
 
 
@@ -53,7 +53,7 @@ def isolate_process(mechanisms: Container[str], rules: Rules, is_inspected: bool
     namespaces keep the confined processes from tracing each other.
     """
     user_namespace = _get_user_namespace()
-    set_process_option(_PR_SET_NO_NEW_PRIVS, 1)
+    set_process_option(PR_SET_NO_NEW_PRIVS, 1)
     os.chdir("/")  # A working directory inside a hidden path would stay readable.
     paths = {access: rules.list_paths(access) for access in Access}
     if MOUNT_NAMESPACE in mechanisms:

@@ -6,12 +6,13 @@ import struct
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
-from livehist.system.linux import call_libc
+from livehist.system.linux import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446
 _GET_VERSION, _RULE_PATH_BENEATH = 1, 1
 _SCOPE_ABSTRACT_SOCKETS_AND_SIGNALS, _SCOPE_VERSION = 1 | 2, 6
 _ACCESS_EXECUTE, _ACCESS_WRITE_FILE, _ACCESS_READ_FILE, _ACCESS_READ_DIRECTORY, _ACCESS_TRUNCATE = 1, 2, 4, 8, 1 << 14
+_ACCESS_REMOVE_DIRECTORY, _ACCESS_REMOVE_FILE, _TRUNCATE_VERSION = 1 << 4, 1 << 5, 3
 _READ_RIGHTS = _ACCESS_EXECUTE | _ACCESS_READ_FILE
 _FILE_RIGHTS = _READ_RIGHTS | _ACCESS_WRITE_FILE | _ACCESS_TRUNCATE
 
@@ -37,6 +38,17 @@ def _add_rule(ruleset: int, path: str | Path, rights: int) -> None:
     rule = struct.pack("=Qi", rights if is_directory else rights & _FILE_RIGHTS, descriptor)
     call_libc("syscall", _ADD_RULE, ruleset, _RULE_PATH_BENEATH, rule, 0)
     os.close(descriptor)
+
+
+def deny_destruction(own_directory: str) -> None:
+    """Deny this thread, and what it starts, removing, replacing and truncating files outside `own_directory`."""
+    version = call_libc("syscall", _CREATE_RULESET, None, 0, _GET_VERSION)
+    rights = _ACCESS_REMOVE_DIRECTORY | _ACCESS_REMOVE_FILE | _ACCESS_TRUNCATE * (version >= _TRUNCATE_VERSION)
+    ruleset = call_libc("syscall", _CREATE_RULESET, struct.pack("=Q", rights), 8, 0)
+    _add_rule(ruleset, own_directory, rights)
+    set_process_option(PR_SET_NO_NEW_PRIVS, 1)
+    call_libc("syscall", _RESTRICT_SELF, ruleset, 0)
+    os.close(ruleset)
 
 
 def apply_landlock_rules(

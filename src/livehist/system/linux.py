@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import Any
 
 HUGE_PAGE_BYTES = 2 << 20
+PR_SET_NO_NEW_PRIVS = 38
 
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_SEAL_SEAL, _F_SEAL_SHRINK, _F_SEAL_GROW = 1033, 1, 2, 4

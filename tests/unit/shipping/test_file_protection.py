@@ -5,6 +5,7 @@ import os
 import pytest
 
 from livehist.shipping.bundle import build_bundle
+from livehist.system.isolation import LANDLOCK, list_available_mechanisms
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 
@@ -46,6 +47,19 @@ def test_second_import_removes_its_own_temporary_files(project, monkeypatch):
     assert os.listdir(directory) == []
 
 
-@pytest.mark.xfail(strict=True, reason="the child protects files only from Python's own functions")
-def test_command_of_the_second_import_does_not_destroy_results(project):
-    assert run_second_import(project, "os.system(f'rm {PATH}')") == {"first.txt": "result"}
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.system(f'rm -r {DIRECTORY}; mkdir {DIRECTORY}')",
+        "os.system(f'echo new > {PATH}')",
+        "import ctypes; ctypes.CDLL(None).truncate(PATH.encode(), 0)",
+    ],
+)
+def test_command_of_the_second_import_does_not_destroy_results(project, statement):
+    if LANDLOCK not in list_available_mechanisms():
+        pytest.skip("the kernel has no Landlock")
+    assert run_second_import(project, statement) == {"first.txt": "result"}
+
+
+def test_command_of_the_second_import_may_replace_its_own_temporary_file(project):
+    run_second_import(project, "assert os.system('file=$(mktemp) && echo text > $file && rm $file') == 0")

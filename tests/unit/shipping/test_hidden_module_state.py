@@ -3,7 +3,9 @@
 import contextlib
 import os
 import sqlite3
+import subprocess
 import sys
+import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -117,6 +119,20 @@ def test_import_that_does_not_survive_a_fork_is_repeated_in_a_new_interpreter(pr
     source = f"import sys, threading\nif getattr(sys, 'client_pid', os.getpid()) != os.getpid(): {statement}\n"
     analysis = load_changed_module(project, source + "CUTS, SCALE = [1], 1", "CUTS[0] * SCALE", "CUTS[0] = SCALE = 2")
     assert project.compute_outputs(analysis) == [4] * 3
+
+
+def test_deadlock_is_detected_beside_a_thread_that_a_library_restarts_in_a_fork():
+    source = """
+        import os, tempfile, threading, time
+        from livehist.shipping import child_call
+        def poll(): [time.sleep(0.001) for _ in iter(int, 1)]
+        os.register_at_fork(after_in_child=lambda: threading.Thread(target=poll).start())
+        child_call._IDLE_TIMEOUT_SECONDS = 0.2
+        with tempfile.TemporaryDirectory() as directory:
+            child_call.call_in_child(threading.Event().wait, directory, 30)
+    """
+    process = subprocess.run([sys.executable, "-c", textwrap.dedent(source)], capture_output=True, text=True)
+    assert process.stderr.splitlines()[-1] == "ChildProcessError"
 
 
 @pytest.mark.parametrize("statement", ["time.sleep(1)", "os.system('sleep 1')"])

@@ -115,9 +115,7 @@ def test_seed_of_a_global_generator_selects_the_streams(project, statement):
     assert len({*first, *second}) == 8
 
 
-@pytest.mark.parametrize(
-    "statement", ["random.Random(1).seed(2)", "random.seed(1); random.seed(); numpy.random.seed()"]
-)
+@pytest.mark.parametrize("statement", ["random.Random(1).seed(2)", "numpy.random.RandomState(1).seed(2)"])
 def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(project, statement):
     source = f"""
         import numpy, random
@@ -171,14 +169,13 @@ def test_any_seed_counts_beside_a_call_without_an_argument(project, statement):
         ["numpy.random.seed(1), random.seed(1)", "numpy.random.seed(); random.seed()"],
     ],
 )
-def test_entropy_of_the_script_does_not_select_the_streams(project, statements):
+def test_entropy_of_the_script_selects_streams_that_its_queries_share(project, statements):
     source = "process = lambda _: [numpy.random.random(), random.random()]\nresult = [run_query(process)]\n"
     source += "random.random(), numpy.random.random(700)\nresult.append(run_query(process))"
-    expected = run_script(project, f"import numpy, random\n{source}")
-    assert run_script(project, "\n".join(["import numpy, random", *statements, source])) == expected
+    first, second = (run_script(project, "\n".join(["import numpy, random", *statements, source])) for _ in range(2))
+    assert first[0] == first[1] != second[0] == second[1]
 
 
-@pytest.mark.xfail(strict=True, reason="after a draw, a state does not show whether a seed or entropy has set it")
 def test_alias_of_seed_counts_after_a_draw_beside_a_call_without_an_argument(project):
     source = """
         import random
@@ -192,7 +189,6 @@ def test_alias_of_seed_counts_after_a_draw_beside_a_call_without_an_argument(pro
     assert len(set(run_script(project, source))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a method of a script's class is followed only from a global variable")
 def test_seed_in_a_method_of_the_script_selects_the_streams(project):
     source = """
         import numpy
