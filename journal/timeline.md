@@ -31,7 +31,9 @@ One core of a loaded machine, with 1,000 synthetic workers that had reported for
 | A record on the wire; at the leader | 111 bytes; 3.4 µs for a worker's first of a job, then 0.7 µs |
 | The leader's memory per worker and running job | 440 bytes: 26 MB for 60 queries that each use 1,000 workers |
 | The summary of 1,000 workers; of 3 | 7.9 ms; 0.15 ms. It delays the final commit by that much. |
-| The recent usage of 1,000 workers | 17 ms per request |
+| The recent usage of 1,000 workers | 17 ms |
+
+300 open cluster pages, which each poll every 3 s, would have taken 1.7 cores for that last row. The leader therefore reuses each summary for 3 ms per worker.
 
 1,000 queries that had each reached all 1,000 workers would need 440 MB. The leader defers a user's jobs beyond their share, and a deferred job has no records.
 

@@ -1,5 +1,6 @@
 """The leader's records of the workers of one job. They stay encoded until a client asks, or the query ends."""
 
+import functools
 import math
 import time
 from collections.abc import Iterable, Sequence
@@ -14,6 +15,7 @@ from livehist.model.time_breakdown import LastWorker, MachineUsage, Phase, TimeB
 from livehist.timeline.causes import CauseFinder, WorkerTimes
 from livehist.timeline.counters import CORE_TIMES, Counter, Counters
 from livehist.timeline.machines import RECENT_SECONDS, MachineHistory, summarize_changes
+from livehist.timeline.summary_cache import SummaryCache
 
 LAST_WORKER_COUNT = 3
 RECENT_BATCH_COUNT = 64  # These are kept, since the record of a chunk can arrive after its batch.
@@ -33,6 +35,7 @@ class JobWorkers:
         self._workers: dict[str, _Worker] = {}
         self._batches: list[tuple[float, BitMap]] = []  # The time and the coverage of each.
         self._max_batch_count = 2 * RECENT_BATCH_COUNT
+        self._breakdown_cache: SummaryCache[TimeBreakdown] = SummaryCache()
 
     def set_record(self, name: str, record: bytes, history: MachineHistory) -> None:
         previous = self._workers.get(name)
@@ -53,7 +56,12 @@ class JobWorkers:
         """Until `is_final`, a worker that is running a chunk has not finished its last one."""
         if not self._workers:
             return TimeBreakdown()
-        now, workers = time.time(), list(self._workers.values())
+        now = time.time()
+        summarize = functools.partial(self._summarize_workers, submitted_at, is_final, now)
+        return summarize() if is_final else self._breakdown_cache.get_summary(summarize, len(self._workers), now)
+
+    def _summarize_workers(self, submitted_at: float, is_final: bool, now: float) -> TimeBreakdown:
+        workers = list(self._workers.values())
         records = [decode(worker.record, WorkRecord) for worker in workers]
         is_silent = np.array([now - worker.history.received_at > RECENT_SECONDS for worker in workers])
         for record, is_stale in zip(records, is_silent, strict=True):

@@ -9,6 +9,7 @@ import numpy as np
 from livehist.model.telemetry import Telemetry
 from livehist.model.time_breakdown import MachineUsage
 from livehist.timeline.counters import BYTE_COUNTS, CORE_TIMES, Counter, Counters, create_counters
+from livehist.timeline.summary_cache import SummaryCache
 
 MAX_DELAY_SECONDS = 1.0  # If all of a worker's telemetry seems older at its arrival, its clock is behind.
 OFFSET_RISE_FRACTION = 0.05
@@ -83,6 +84,7 @@ class MachineTable:
     def __init__(self) -> None:
         self._histories: dict[str, MachineHistory] = {}
         self._pruned_at = -math.inf
+        self._usage_cache: SummaryCache[dict[str, MachineUsage]] = SummaryCache()
 
     def add_telemetry(self, telemetry: Telemetry, site: str, now: float) -> MachineHistory:
         if now - self._pruned_at > RETENTION_SECONDS:
@@ -94,6 +96,9 @@ class MachineTable:
         return history
 
     def measure_recent_usage(self, now: float) -> dict[str, MachineUsage]:
+        return self._usage_cache.get_summary(lambda: self._summarize_workers(now), len(self._histories), now)
+
+    def _summarize_workers(self, now: float) -> dict[str, MachineUsage]:
         usages = {}
         for name, history in self._iter_histories(now - RECENT_SECONDS):
             change = history.interpolate_counters(now) - history.interpolate_counters(now - RECENT_SECONDS)

@@ -182,6 +182,21 @@ def test_workers_of_one_host_count_its_bytes_once(monkeypatch):
     assert (usage.disk_read_bytes, usage.event_count) == (400e6, 80)
 
 
+def test_summaries_of_many_workers_are_reused_but_the_final_one_is_current(monkeypatch):
+    cluster = Cluster([Worker(index, chunk_count=10) for index in range(500)], monkeypatch)
+
+    def get_progress():
+        usage = cluster.machines.measure_recent_usage(time.time())["worker0"]
+        return cluster.build_breakdown(is_final=False).slot_seconds, usage.event_count
+
+    cluster.run_until(1.5)
+    assert get_progress() == (500, 10)
+    cluster.run_until(2.5)
+    assert (get_progress(), cluster.build_breakdown().slot_seconds) == ((500, 10), 1000)
+    cluster.run_until(3)
+    assert get_progress() == (1000, 20)
+
+
 def test_long_query_keeps_few_samples_and_batches(monkeypatch):
     cluster = Cluster([Worker(0), Worker(1, chunk_count=5000)], monkeypatch)
     cluster.run_until(4990)
