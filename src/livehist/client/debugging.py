@@ -46,7 +46,8 @@ class _RangeHandler(BaseHTTPRequestHandler):
     server: _FileRelay
 
     def do_GET(self) -> None:
-        match = re.fullmatch(r"bytes=(\d{1,15})-(\d{1,15})", self.headers.get("Range", ""))
+        """Like an object store, it answers several ranges with the first."""
+        match = re.match(r"bytes=(\d{1,15})-(\d{1,15})(,|$)", self.headers.get("Range", ""))
         if match is None or self.path not in self.server.paths:
             self.send_error(HTTPStatus.NOT_FOUND)
             return
