@@ -96,6 +96,11 @@ def _drop_later_urls(client: "Client", datasets: Mapping[str, DatasetSpec], max_
     return result
 
 
+def describe_file(file: FileRecord) -> dict[str, Any]:
+    """Return what coffea's preprocessing adds to the metadata of a file."""
+    return {"numentries": file.entry_count, "uuid": compute_file_uuid(file).bytes, "clusters": file.cluster_boundaries}
+
+
 class Fileset:
     """`work_items` is None unless the caller gave work items. `scan_files` sets the other attributes.
 
@@ -150,14 +155,13 @@ class Fileset:
         self._file_by_path |= {(dataset, entry.find_path(file.name)): file for file in resolved.files}
         return entry
 
+    def get_file(self, dataset: str, path: str) -> FileRecord | None:
+        return self._file_by_path.get((dataset, path))
+
     def split_files(self, dataset: str, chunksize: int, align_clusters: bool) -> Iterator[WorkItem]:
         """Yield the work items that coffea would make of the files of `dataset`."""
         for file in self.resolved[dataset].files:
-            metadata = self._datasets[dataset].metadata | {
-                "numentries": file.entry_count,
-                "uuid": compute_file_uuid(file).bytes,
-                "clusters": file.cluster_boundaries,
-            }
+            metadata = self._datasets[dataset].metadata | describe_file(file)
             file_meta = FileMeta(dataset, self.entries[dataset].find_path(file.name), file.tree, metadata)
             yield from file_meta.chunks(chunksize, align_clusters)
 
