@@ -15,10 +15,12 @@ import numpy as np
 import uproot
 
 import livehist
+from livehist.executor.profiler import Profiler
 from livehist.testing.generator import write_file
 
 REPETITION_COUNT = 3
 STEP_FILE_COUNT, STEP_EVENT_COUNT = 48, 50_000
+STEP_SIZES = [(1, 1), (20, 60)]  # The step's layers and the fills after it. It takes about 80% of the slot time.
 
 
 def write_small_file(directory: Path, index: int) -> None:
@@ -31,28 +33,33 @@ def fill_small_histogram(version, events):
     return hist.Hist.new.Reg(100, -4, 4).Weight().fill(events.x, weight=events.x**2 + version)
 
 
-def score_jets(jets):
+def score_jets(jets, layer_count):
     features = np.column_stack([ak.flatten(jets[name]).to_numpy() for name in jets.fields]).astype(np.float32)
     weights = np.linspace(-0.1, 0.1, 32 * features.shape[1], dtype=np.float32).reshape(-1, 32)
     layer = np.tanh(features @ weights)
-    for _ in range(6):
+    for _ in range(layer_count):
         layer = np.tanh(layer @ np.eye(32, dtype=np.float32) + 0.1)
     return ak.unflatten(layer.mean(axis=1), ak.num(jets))
 
 
-def fill_scores(step, threshold, events):
+def fill_scores(layer_count, fill_count, step, threshold, events):
     jets = ak.zip({name: events[f"Jet_{name}"] for name in ("pt", "eta", "phi", "mass")})
-    scores = step(jets)
-    return hist.Hist.new.Reg(100, -1, 1).Double().fill(ak.flatten(scores[jets.pt > threshold]))
+    scores, histogram = step(jets, layer_count), hist.Hist.new.Reg(100, -1, 1).Double()
+    for index in range(fill_count):
+        histogram.fill(ak.flatten(scores[jets.pt > threshold + index / 10]))
+    return histogram
 
 
 def run_query(client, label, *arguments, **options):
     started_at = time.perf_counter()
-    view = client.submit(*arguments, **options).result()
-    outputs, usage = view.outputs, view.info.usage
+    view = (query := client.submit(*arguments, **options)).result()
+    outputs, usage, seconds = view.outputs, view.info.usage, time.perf_counter() - started_at
+    profile = query.get_profile()
+    step_seconds = sum(value for label, value in profile.functions.items() if label.startswith("score_jets"))
     print(
-        f"{label:32} {time.perf_counter() - started_at:7.3f} s  slot time {usage.slot_seconds:7.2f} s  "
-        f"reused {view.info.reused_event_count / view.event_count:4.0%}  step hits {usage.step_hit_count}",
+        f"{label:32} {seconds:7.3f} s  slot time {usage.slot_seconds:7.2f} s  "
+        f"reused {view.info.reused_event_count / view.event_count:4.0%}  step hits {usage.step_hit_count}  "
+        f"in the step {step_seconds / (profile.seconds or 1):4.0%}",
         flush=True,
     )
     return outputs
@@ -79,15 +86,31 @@ def time_cached_step(client, root: Path) -> None:
             write_file(path, seed=1, file_index=index, event_count=STEP_EVENT_COUNT)
     client.register_dataset("jets", "jets/*.root")
     cached_step = livehist.cached(score_jets)
-    run_query(client, "step, first run", functools.partial(fill_scores, cached_step, 20), "jets")
-    for threshold in range(30, 30 + REPETITION_COUNT):
-        expected = run_query(
-            client, "edited cut, not cached", functools.partial(fill_scores, score_jets, threshold), "jets"
-        )
-        assert (
-            run_query(client, "edited cut, cached", functools.partial(fill_scores, cached_step, threshold), "jets")
-            == expected
-        )
+    for sizes in STEP_SIZES:
+        build_analysis = functools.partial(functools.partial, fill_scores, *sizes)
+        run_query(client, f"first run of {sizes}", build_analysis(cached_step, 20), "jets")
+        for threshold in range(30, 30 + REPETITION_COUNT):
+            expected = run_query(client, "edited cut, not cached", build_analysis(score_jets, threshold), "jets")
+            assert run_query(client, "edited cut, cached", build_analysis(cached_step, threshold), "jets") == expected
+
+
+def time_profiler(pair_count: int = 400) -> None:
+    """Alternate short calls with and without a young profiler, which samples most often. Its thread counts too."""
+    jets = ak.unflatten(ak.zip({name: np.ones(3000) for name in ("pt", "eta", "phi", "mass")}), 3)
+
+    def time_calls(profiler: Profiler | None) -> float:
+        started_at = time.process_time()
+        if profiler:
+            profiler.start_run()
+        for _ in range(30):
+            score_jets(jets, 1)
+        if profiler:
+            profiler.finish_run()
+        return time.process_time() - started_at
+
+    profilers = (Profiler("") for _ in range(pair_count // 20))
+    ratios = [time_calls(profiler) / time_calls(None) for profiler in profilers for _ in range(20)]
+    print("CPU time with / without the profiler, quartiles:", np.quantile(ratios, [0.25, 0.5, 0.75]).round(4))
 
 
 def main() -> None:
@@ -95,7 +118,10 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--file-count", type=int, default=20_000, help="0 skips the reruns with reuse=True")
     parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--profiler", action="store_true", help="only measure the overhead of the profiler")
     arguments = parser.parse_args()
+    if arguments.profiler:
+        return time_profiler()
     arguments.directory.mkdir(exist_ok=True)
     with livehist.LocalCluster({"site": arguments.directory}, workers_per_site=arguments.workers) as cluster:
         if arguments.file_count:

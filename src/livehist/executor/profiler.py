@@ -15,7 +15,7 @@ from livehist.executor.splitting import call_unmonitored
 from livehist.model.failures import INTERNAL_PATH_PREFIXES, is_analysis_file
 from livehist.model.profiles import MAX_LABEL_LENGTH, Profile
 
-MIN_INTERVAL_SECONDS = 0.01
+MIN_INTERVAL_SECONDS = 0.025  # A sample costs 0.3 ms on a virtual machine, mostly in context switches.
 MAX_INTERVAL_SECONDS = 0.1
 SAMPLES_PER_LIFETIME = 100  # The interval grows to this fraction of the time that the executor has been sampled.
 OVERHEAD_LABEL = "(livehist: loading the analysis, opening files and adding outputs)"

@@ -41,6 +41,7 @@ class PlannedJob:
         self.non_local = BitMap()
         self.is_concentrated = False  # As its last grant was. Known only to a sub-master.
         self.fits_column_cache = False
+        self.miss_seconds_per_weight = 0.0  # Of a chunk that leaves the worker with its cached steps.
 
     @property
     def unfinished_count(self) -> int:

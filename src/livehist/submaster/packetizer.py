@@ -149,8 +149,7 @@ class Packetizer(OutputCollector):
             job.planned[worker.name] -= BitMap(kinds)
         if events.weight:
             job.chunk_failures.record_success(worker.name)
-        if events.usage.step_hit_count or events.usage.step_miss_count:
-            self._step_locations.record_finished_chunks(job, worker.name)
+        self._step_locations.record_usage(job, worker.name, events.usage, events.weight)
         if events.failures:  # The master decides what happens to a failed chunk.
             self._return_chunks(job, BitMap(failure.chunk_index for failure in events.failures))
 
