@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import numpy as np
 import psutil
@@ -66,3 +67,20 @@ def test_skim_without_a_copy_is_listed_as_incomplete(cluster, capsys):
     cluster.restart_node(holders[1])
     wait_until(lambda: client.get_dataset("skim").unavailable_file_count == 0)
     assert read_ids(client, "skim") == IDS
+
+
+def test_chunk_that_outlasts_the_drain_timeout_moves_to_another_worker(tmp_path):
+    def list_ids(events):
+        while not release_path.exists():
+            time.sleep(0.05)
+        return events.id.tolist()
+
+    write_tree(tmp_path / "all.root", {"id": np.array(IDS)})
+    release_path, settings = tmp_path / "release", {"worker": {"drain_timeout": 4.0}}
+    with livehist.LocalCluster({"site": tmp_path}, 1, node_settings=settings) as cluster:
+        query = (client := cluster.connect()).submit(list_ids, "all.root")
+        wait_until(lambda: client.get_cluster_status().sites[0].busy_slot_count)
+        terminate_nodes(list_workers(cluster))
+        release_path.touch()
+        cluster.add_worker("site")
+        assert query.result(120).outputs == IDS
