@@ -1,6 +1,6 @@
 """Pools under load: python -m benchmarks.pool_load {joins,churn} DIRECTORY
 
-A real master and sub-master serve workers that join over TLS, run the production server, and share one process.
+A real master and sub-master serve workers that join over TLS, run the production server, and share a few processes.
 Their executors sleep instead of computing. `joins` starts and stops workers in waves. `churn` runs one query while a
 tenth of the workers are replaced every 10 s.
 """
@@ -10,8 +10,10 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import multiprocessing
 import os
 import sqlite3
+import threading
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -29,7 +31,7 @@ from livehist.environment.profile import get_profile
 from livehist.membership.join import PoolWorker
 from livehist.membership.token_file import read_token_file
 from livehist.membership.trust import PoolGate
-from livehist.tasks import cancel_tasks, run_with_background
+from livehist.tasks import TaskSet, run_with_background
 from livehist.testing.generator import write_file
 from livehist.transport.tcp import TcpNetwork
 from livehist.worker.departure import leave_cluster
@@ -40,29 +42,30 @@ START_SECONDS = 3.0  # Of a real worker, from the start of its job.
 CHUNK_SECONDS = 1.0
 
 
-class SimulatedPool:
-    def __init__(self, cluster, arguments):
-        self.client = cluster.connect()
-        self.stop_events, self.tasks = [], []  # The oldest first.
+class SimulatedWorkers:
+    """The workers of one process."""
+
+    def __init__(self, arguments):
+        self._stop_events = []  # The oldest first.
+        self._tasks = TaskSet()
         self._token = read_token_file(arguments.directory / "token")
         self._ports = None if arguments.outbound_only else range(1)
         large_datasets = ("main",) if arguments.large_results else ()
         self._settings = FleetSettings(0, 1, 1, 0, CHUNK_SECONDS, large_result_datasets=large_datasets)
 
-    def start_workers(self, count, delay=0.0):
-        for _ in range(count):
-            self.stop_events.append(event := asyncio.Event())
-            self.tasks.append(asyncio.create_task(self._run_worker(event, delay)))
+    async def serve_commands(self, connection):
+        """A number starts a worker after that delay. None stops the oldest."""
 
-    def stop_workers(self, count):
-        for _ in range(count):
-            self.stop_events.pop(0).set()
+        async def receive_commands():
+            while True:
+                if (delay := await asyncio.to_thread(connection.recv)) is None:
+                    self._stop_events.pop(0).set()
+                else:
+                    self._stop_events.append(event := asyncio.Event())
+                    self._tasks.spawn(self._run_worker(event, delay))
 
-    async def wait_for_workers(self, count):
-        while len((await asyncio.to_thread(self.client.get_cluster_status)).sites[0].slots_by_worker) != count:
-            for task in filter(asyncio.Task.done, self.tasks):
-                task.result()
-            await asyncio.sleep(0.1)
+        connection.send("ready")
+        await run_with_background(receive_commands(), self._tasks.supervise())
 
     async def _run_worker(self, stop_event, delay):
         await asyncio.sleep(delay)
@@ -93,6 +96,39 @@ class SimulatedPool:
             await network.close()
 
 
+def run_workers(arguments, connection):
+    raise_file_limit()
+    configure_allocator()
+    gc.freeze()
+    uvloop.run(SimulatedWorkers(arguments).serve_commands(connection))
+
+
+class SimulatedPool:
+    """Starts and stops the workers of its processes in turn."""
+
+    def __init__(self, cluster, arguments, resources):
+        self.client = cluster.connect()
+        context = multiprocessing.get_context("spawn")
+        pipes = [context.Pipe() for _ in range(arguments.processes)]
+        for _, child_connection in pipes:
+            (process := context.Process(target=run_workers, args=(arguments, child_connection))).start()
+            resources.callback(process.kill)
+        connections = [connection for connection, _ in pipes if connection.recv()]
+        self._starters, self._stoppers = itertools.cycle(connections), itertools.cycle(connections)
+
+    def start_workers(self, count, delay=0.0):
+        for connection in itertools.islice(self._starters, count):
+            connection.send(delay)
+
+    def stop_workers(self, count):
+        for connection in itertools.islice(self._stoppers, count):
+            connection.send(None)
+
+    def wait_for_workers(self, count):
+        while len(self.client.get_cluster_status().sites[0].slots_by_worker) != count:
+            time.sleep(0.1)
+
+
 def describe_state(cluster):
     with contextlib.closing(
         sqlite3.connect(cluster.get_node("master-0").state_directory / "metadata.sqlite")
@@ -102,19 +138,16 @@ def describe_state(cluster):
     return f"{record_count} records, {', '.join(sizes)}"
 
 
-async def measure_joins(cluster, pool, arguments):
+def measure_joins(cluster, pool, arguments):
     print(f"at the start: {describe_state(cluster)}")
     for index in range(arguments.waves):
         started_at = time.monotonic()
         with measure_usage(cluster) if index == 0 else contextlib.nullcontext():
             pool.start_workers(arguments.workers)
-            await pool.wait_for_workers(arguments.workers)
+            pool.wait_for_workers(arguments.workers)
         seconds = time.monotonic() - started_at
         pool.stop_workers(arguments.workers)
-        await pool.wait_for_workers(0)
-        await asyncio.gather(*pool.tasks)
-        pool.tasks.clear()
-        gc.collect()
+        pool.wait_for_workers(0)
         print(f"{arguments.workers} joined in {seconds:.1f} s; after they left: {describe_state(cluster)}")
 
 
@@ -127,25 +160,24 @@ def write_files(directory, count):
     return names
 
 
-async def measure_churn(cluster, pool, arguments):
-    async def replace_workers():
-        while arguments.replaced_fraction:
-            await asyncio.sleep(REPLACEMENT_INTERVAL_SECONDS)
+def measure_churn(cluster, pool, arguments):
+    def replace_workers():
+        while not has_ended.wait(REPLACEMENT_INTERVAL_SECONDS):
             pool.stop_workers(count := round(arguments.replaced_fraction * arguments.workers))
             pool.start_workers(count, START_SECONDS)
 
-    def watch_query():
-        query, times = pool.client.submit(len, "main"), [time.monotonic()]
-        times += (time.monotonic() for _ in query.iter_views())
-        return query.result(), times
-
+    has_ended = threading.Event()
     names = write_files(arguments.directory / "data", arguments.workers * arguments.chunks_per_worker)
     pool.client.register_dataset("main", names, allow_duplicates=True)
     chunk_seconds = CHUNK_SECONDS * (0.5 + pool.client.list_files("main")[0].fingerprint[-1] / 255)
     pool.start_workers(arguments.workers)
-    await pool.wait_for_workers(arguments.workers)
+    pool.wait_for_workers(arguments.workers)
     with measure_usage(cluster):
-        view, times = await run_with_background(asyncio.to_thread(watch_query), replace_workers())
+        threading.Thread(target=replace_workers, daemon=True).start()
+        times, query = [time.monotonic()], pool.client.submit(len, "main")
+        times += (time.monotonic() for _ in query.iter_views())
+        has_ended.set()
+    view = query.result()
     check_outputs(view.outputs["checksum"], sum(map(compute_checksum, names)))
     seconds, ideal_seconds = times[-1] - times[0], arguments.chunks_per_worker * chunk_seconds
     print(
@@ -154,19 +186,12 @@ async def measure_churn(cluster, pool, arguments):
     )
 
 
-async def run_benchmark(cluster, arguments):
-    pool = SimulatedPool(cluster, arguments)
-    try:
-        await {"joins": measure_joins, "churn": measure_churn}[arguments.case](cluster, pool, arguments)
-    finally:
-        await cancel_tasks(pool.tasks)
-
-
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=["joins", "churn"])
     parser.add_argument("directory", type=Path)
     parser.add_argument("--workers", type=int, default=50)
+    parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--waves", type=int, default=1)
     parser.add_argument("--chunks-per-worker", type=int, default=45)
     parser.add_argument("--replaced-fraction", type=float, default=0.1)
@@ -174,12 +199,11 @@ def main():
     parser.add_argument("--large-results", action="store_true", help="Return 20 MB of histograms.")
     arguments = parser.parse_args()
     os.makedirs(arguments.directory / "data", exist_ok=True)
-    raise_file_limit()
-    configure_allocator()
-    with livehist.LocalCluster({"site": arguments.directory / "data"}, workers_per_site=0, tls=True) as cluster:
+    with contextlib.ExitStack() as resources:
+        cluster = resources.enter_context(livehist.LocalCluster({"site": arguments.directory / "data"}, 0, tls=True))
         cluster.create_pool("batch", "site", arguments.directory / "token")
-        gc.disable()  # A collection would stall every worker at once.
-        uvloop.run(run_benchmark(cluster, arguments))
+        pool = SimulatedPool(cluster, arguments, resources)
+        {"joins": measure_joins, "churn": measure_churn}[arguments.case](cluster, pool, arguments)
 
 
 if __name__ == "__main__":
