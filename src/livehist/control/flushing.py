@@ -2,6 +2,7 @@
 
 SMALL_PARTIAL_BYTES = 256 * 1024  # A worker delivers a smaller partial unrequested, once it has no chunk of the job.
 WORKER_BYTES_PER_SECOND = 70e6  # What a one-core worker sends.
+SUBMASTER_BYTES_PER_SECOND = 400e6  # What a sub-master receives and merges.
 SECONDS_PER_ENTRY = 50e-6  # To split or to sum one dict entry; see `Node.count_entries`.
 MIN_TRANSFER_TIMEOUT_SECONDS = 3.0
 TRANSFER_TIMEOUT_FACTOR = 8

@@ -295,7 +295,7 @@ class SubmasterMachine:
             job_report.is_final, job_report.is_collecting = flush.is_idle, bool(flush.awaited)
             if job.ledger.claimed:
                 job_report.ready_bytes = max(job_report.ready_bytes, job.partial_bytes)
-                job_report.flush_seconds = flush.estimate_flush_seconds()
+                job_report.flush_seconds = self.packetizer.estimate_flush_seconds(job_id)
             job_report.finished |= job.ledger.claimed
             job_report.working = job.ledger.owned - job_report.finished
             job_report.backlog = job.build_backlog()

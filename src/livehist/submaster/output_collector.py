@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 from pyroaring import BitMap
 
-from livehist.control.flushing import SMALL_PARTIAL_BYTES
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, SUBMASTER_BYTES_PER_SECOND
 from livehist.control.parent import Child, Parent
 from livehist.model.control_messages import Report
 from livehist.model.job_directives import FlushOrder, JobDirective
@@ -39,6 +39,16 @@ class OutputCollector(Parent[SiteJob]):
         if job_id not in self._flushes:
             self._flushes[job_id] = SiteFlush(self.jobs[job_id])
         return self._flushes[job_id]
+
+    def estimate_flush_seconds(self, job_id: str) -> float:
+        """Return the slot time that an epoch costs.
+
+        Workers that accept no connection all deliver to the sub-master. Its time counts once for each slot of the site,
+        so that epochs take the same small part of it at a site of any size.
+        """
+        sizes = (flush := self.get_flush(job_id)).list_partial_sizes().items()
+        direct_bytes = sum(size for name, size in sizes if not self.children[name].member.accepts_connections)
+        return max(flush.estimate_flush_seconds(), self.slot_count * direct_bytes / SUBMASTER_BYTES_PER_SECOND)
 
     def count_in_flight_bytes(self) -> int:
         direct_bytes = sum(flush.count_in_flight_bytes() for flush in self._flushes.values() if flush.deliveries)
@@ -190,7 +200,9 @@ class OutputCollector(Parent[SiteJob]):
 
     def _request_delivery(self, flush: SiteFlush, name: str) -> None:
         job = flush.job
-        if flush.merging_bytes + flush.count_in_flight_bytes() < FLUSH_BUDGET_BYTES:
+        # A worker that is leaving has a deadline, so it must not wait behind the others.
+        budget_bytes = FLUSH_BUDGET_BYTES if self.children[name].slot_count else 2 * FLUSH_BUDGET_BYTES
+        if flush.merging_bytes + flush.count_in_flight_bytes() < budget_bytes:
             flush.deliveries[name] = job.compute_confirmed_claims(name), job.ledger.holders[name].reported.ready_bytes
             self._notify_child(name, job.spec.id)
 

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.uplink import Uplink
@@ -270,3 +271,15 @@ def test_worker_offers_no_shards_of_a_list_that_one_peer_could_not_receive():
     partial = create_partial(list(range(10_000)), 0)
     shard_counts = [len(_encode_shards(partial, Contribution("", partial.coverage, 4, size))) for size in (1e4, 1e6)]
     assert shard_counts == [0, 4]
+
+
+def test_workers_that_accept_no_connection_deliver_directly_and_make_epochs_rarer():
+    site = Site()
+    site.report_progress(NAMES, now=0.1)
+    site.packetizer.slot_count = 600
+    reachable_seconds = site.packetizer.estimate_flush_seconds("job")
+    for worker in site.packetizer.children.values():
+        worker.member = replace(worker.member, address=f"{worker.name}@")
+    assert site.packetizer.estimate_flush_seconds("job") > 50 * reachable_seconds
+    site.order_flush(0.1, is_draining=True)
+    assert (site.rounds, site.direct_names) == ([], set(NAMES))
