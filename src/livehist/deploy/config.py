@@ -184,6 +184,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
     role: ClassVar[Role] = "worker"
 
     submaster_addresses: Addresses
+    master_addresses: list[str] = []
     slot_count: PositiveInt | None = None
     memory_limit_bytes: PositiveInt | None = None
     executor_memory_limit_bytes: PositiveInt = 16 << 30
@@ -201,7 +202,7 @@ class WorkerConfig(SiteNodeConfig, kw_only=True, tag="worker"):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        self._check_addresses(self.submaster_addresses)
+        self._check_addresses([*self.submaster_addresses, *self.master_addresses])
 
     def resolve_paths(self, resolve: Callable[[str], str]) -> None:
         super().resolve_paths(resolve)

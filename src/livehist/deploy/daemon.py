@@ -3,18 +3,28 @@
 import asyncio
 import contextlib
 import faulthandler
+import functools
 import logging
 import signal
 import sys
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import prometheus_client
 import uvloop
 
 from livehist.deploy.allocator import configure_allocator, trim_heap_periodically
 from livehist.deploy.assembly import Service, assemble_node
-from livehist.deploy.config import MasterConfig, NodeConfig, PoolWorkerConfig, SiteNodeConfig, SubmasterConfig
+from livehist.deploy.config import (
+    MasterConfig,
+    NodeConfig,
+    PoolWorkerConfig,
+    SiteNodeConfig,
+    SubmasterConfig,
+    WorkerConfig,
+)
 from livehist.deploy.files import lock_state_directory, raise_file_limit
 from livehist.deploy.garbage_collection import collect_periodically, configure_collector
 from livehist.deploy.result_memory import configure_results
@@ -30,9 +40,11 @@ from livehist.system.pinned_directory import pin_directory
 from livehist.tasks import run_all
 from livehist.transport.certificate_expiry import monitor_certificates, read_expiry_times
 from livehist.transport.credentials import Credentials, load_node_credentials
+from livehist.transport.interface import Network
 from livehist.transport.pool_workers import split_worker_address
 from livehist.transport.tcp import TcpNetwork
 from livehist.worker.departure import call_when_idle
+from livehist.worker.home_address import ask_masters, follow_submaster
 from livehist.worker.server import WorkerServer
 
 logger = logging.getLogger(__name__)
@@ -100,10 +112,23 @@ async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None, 
         logger.info("%s of site %s %s", config.role, config.site, state)
         services = [service() for service in assembly.services] + ([merge_server.supervise()] if merge_server else [])
         shutdown.drain = assembly.drain
-        if membership and isinstance(config, PoolWorkerConfig) and isinstance(worker := assembly.handler, WorkerServer):
-            services.append(membership.renew_certificates(worker.measure_detached_seconds))
-            services.append(call_when_idle(worker, config.idle_timeout, shutdown.start_drain))
+        if isinstance(config, WorkerConfig) and isinstance(assembly.handler, WorkerServer):
+            services += _list_worker_services(config, assembly.handler, network, membership, shutdown.start_drain)
         await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])
+
+
+def _list_worker_services(
+    config: WorkerConfig,
+    server: WorkerServer,
+    network: Network,
+    membership: Membership | None,
+    leave: Callable[[], None],
+) -> list[Coroutine[Any, Any, None]]:
+    follow = functools.partial(follow_submaster, server, config.submaster_addresses[0])
+    if membership and isinstance(config, PoolWorkerConfig):
+        renewal = membership.renew_certificates(server.measure_detached_seconds)
+        return [follow(membership.locate_submaster), renewal, call_when_idle(server, config.idle_timeout, leave)]
+    return [follow(functools.partial(ask_masters, network, config.master_addresses, config.site))]
 
 
 def _describe_site(config: SiteNodeConfig) -> SiteSettings | None:

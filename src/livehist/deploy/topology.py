@@ -244,6 +244,7 @@ class TopologyPlanner:
             yield WorkerConfig(
                 **node,
                 submaster_addresses=order_submaster_addresses(address_by_site, submaster.site, index),
+                master_addresses=submaster.master_addresses,
                 slot_count=worker.slot_count or site.slot_count,
                 storage_roots=[*local_roots, *submaster.storage_roots],
                 execution_log=log_directory and resolve_location(self._base_directory, f"{log_directory}/{name}.jsonl"),

@@ -50,7 +50,15 @@ from livehist.model.control_messages import Directive, Report
 from livehist.model.derived_messages import HandOverFiles, LocateRoots, RootServers
 from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, PreloadArtifacts, PreloadPlans, Receipt
+from livehist.model.node_messages import (
+    DeliverPartial,
+    GetArtifacts,
+    LocateSubmaster,
+    PreloadArtifacts,
+    PreloadPlans,
+    Receipt,
+    SubmasterAddress,
+)
 from livehist.model.queries import FailureKind, Status
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
@@ -221,6 +229,9 @@ class Leader:
                 return Reply(await self._receive_batch(delivery, request.payload))
             case LocateRoots(excluded_roots, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
+            case LocateSubmaster(name):
+                site = self._machine.children.get(name)
+                return Reply(SubmasterAddress(site.report.address if site else None))
             case HandOverFiles(name):
                 return Reply(DrainProgress(await self._workers.hand_over_files(name)))
             case LocateRoots(roots):
@@ -346,7 +357,11 @@ class Leader:
             await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_SECONDS, retention_seconds / 2))
 
     def _locate_sites(self) -> dict[str, SiteLocation | None]:
+        """A site whose workers have attached elsewhere is not unreachable, although some of its roots may be."""
         locations: dict[str, SiteLocation | None] = dict.fromkeys(self._settings.site_names)
+        if not locations.keys() <= self._machine.children.keys():
+            for member in (item for site in self._machine.children.values() for item in site.capacity.members.values()):
+                locations.pop(member.site, None)
         for name, site in self._machine.children.items():
             roots = list(site.capacity.servers_by_root)
             locations[name] = SiteLocation(site.report.address, roots, self._access.list_forbidden_roots)

@@ -31,8 +31,7 @@ JOIN_TIMEOUT_SECONDS = 30.0
 CALL_TIMEOUT_SECONDS = 3.0
 FIRST_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 2.0
 CHECK_INTERVAL_SECONDS = 0.5
-# A worker without a lease asks the leader whether its pool has been revoked.
-FIRST_INQUIRY_SECONDS, MAX_INQUIRY_INTERVAL_SECONDS = 1.0, 30.0
+MAX_RENEWAL_RETRY_SECONDS = 30.0
 MAX_DETACHED_SECONDS = 300.0  # The batch slot is then given back.
 
 T = TypeVar("T")
@@ -43,6 +42,7 @@ class Membership(NamedTuple):
     """`listening_socket` is reachable at `address`, unless that says that the worker accepts no connection.
 
     `renew_certificates` takes a function that returns for how many seconds the worker has had no lease.
+    It and `locate_submaster` raise once the pool has been revoked.
     """
 
     admission: Admission
@@ -51,6 +51,7 @@ class Membership(NamedTuple):
     address: str
     listening_socket: socket.socket
     renew_certificates: Callable[[Callable[[], float]], Coroutine[Any, Any, None]]
+    locate_submaster: Callable[[], Awaitable[str | None]]
 
 
 async def _repeat_call(call: Callable[[], Awaitable[T]], deadline: float) -> T:
@@ -115,39 +116,36 @@ class PoolWorker:
             raise LivehistError(f"cannot join pool {self._token.pool}: {error}") from error
         address = build_worker_address(admission.name, endpoint if _take_connection(listening_socket) else "")
         renew = functools.partial(self._renew_certificates, credentials, admission.certificate_seconds)
-        return Membership(admission, credentials, response.get_message(SiteSettings), address, listening_socket, renew)
+        settings, locate = response.get_message(SiteSettings), functools.partial(self._locate_submaster, credentials)
+        return Membership(admission, credentials, settings, address, listening_socket, renew, locate)
 
     async def _renew_certificates(
         self, credentials: Credentials, lifetime: float, measure_detached_seconds: Callable[[], float]
     ) -> None:
         """Renew the certificate at half of its lifetime. Raise once the pool is revoked or the cluster is gone."""
-        renew_at, inquiry_seconds = get_time() + lifetime / 2, FIRST_INQUIRY_SECONDS
-        while (detached_seconds := measure_detached_seconds()) < MAX_DETACHED_SECONDS:
-            if not detached_seconds:
-                inquiry_seconds = FIRST_INQUIRY_SECONDS
-            elif detached_seconds >= inquiry_seconds:
-                inquiry_seconds += min(3 * inquiry_seconds, MAX_INQUIRY_INTERVAL_SECONDS)
-                renew_at = get_time()
+        renew_at, retry_seconds = get_time() + lifetime / 2, min(lifetime / 8, MAX_RENEWAL_RETRY_SECONDS)
+        while measure_detached_seconds() < MAX_DETACHED_SECONDS:
             if get_time() >= renew_at:
-                is_renewed = await self._renew_certificate(credentials)
-                renew_at = get_time() + (
-                    lifetime / 2 if is_renewed else min(lifetime / 8, MAX_INQUIRY_INTERVAL_SECONDS)
-                )
+                renew_at = get_time() + (lifetime / 2 if await self._renew_certificate(credentials) else retry_seconds)
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"no sub-master has granted this worker a lease for {MAX_DETACHED_SECONDS:g} s")
 
-    async def _renew_certificate(self, credentials: Credentials) -> bool:
+    async def _locate_submaster(self, credentials: Credentials) -> str | None:
+        admission = await self._renew_certificate(credentials)
+        return admission.submaster_addresses[0] if admission and admission.submaster_addresses else None
+
+    async def _renew_certificate(self, credentials: Credentials) -> Admission | None:
         try:
             admission = await self._request_admission()
         except UnavailableError as error:
             logger.warning("cannot renew the certificate: %s", error)
-            return False
+            return None
         except AuthenticationError as error:
             raise AuthenticationError(f"this worker is no longer in pool {self._token.pool}: {error}") from error
         with open_memory_file(self._key_pem + admission.certificate) as path:
             for context in credentials.list_contexts():
                 context.load_cert_chain(path)
-        return True
+        return admission
 
     async def _request_first_admission(self) -> Admission:
         if not (admission := await self._request_admission()).submaster_addresses:

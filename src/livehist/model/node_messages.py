@@ -148,6 +148,16 @@ class GetShard(Message):
     timeout: float
 
 
+class LocateSubmaster(Message):
+    """From a static worker to the leader. Answered with `SubmasterAddress`."""
+
+    site: str
+
+
+class SubmasterAddress(Message):
+    address: str | None  # None while the site has no sub-master attached.
+
+
 class GetArtifacts(Message):
     """From a child to its parent. The response's payload is an encoded `dict[str, bytes]` of artifacts by digest."""
 

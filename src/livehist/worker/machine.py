@@ -37,7 +37,7 @@ class WorkerMachine:
         self.outputs = OutputMachine(self.uplink)
         self.slots = SlotScheduler(member.name, member.slot_count)
         self._member = member
-        self._submaster_addresses = submaster_addresses
+        self._submaster_addresses = submaster_addresses.copy()
         self._submaster_index = 0
         self._attach_deadline: float | None = None
         self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
@@ -99,6 +99,13 @@ class WorkerMachine:
             timeouts = [queue.spec.options.unavailable_timeout for queue in self._queues.values()]
             if self._search.may_discard_chunks(timeouts, now):
                 self._attach(index, now)
+
+    def is_at_home(self, now: float) -> bool:
+        return self._submaster_index == 0 and now < self.uplink.lease_deadline
+
+    def set_home_address(self, address: str) -> None:
+        self._submaster_addresses[0] = address
+        self.uplink.needs_snapshot = True
 
     def drain_chunks(self) -> bool:
         """Offer no slots from now on. Return whether the sub-master knows that, and has all outputs."""

@@ -115,6 +115,13 @@ class WorkerServer:
         """Return for how long the worker has had no lease."""
         return max(0.0, get_time() - max(self._machine.uplink.lease_deadline, self._started_at))
 
+    def is_at_home(self) -> bool:
+        """Return whether the worker has a lease from the sub-master of its own site."""
+        return self._machine.is_at_home(get_time())
+
+    def set_home_address(self, address: str) -> None:
+        self._machine.set_home_address(address)
+
     def has_worked_since(self, time: float) -> bool:
         return self._last_run_ended_at >= time or self._machine.has_chunks()
 
