@@ -4,22 +4,36 @@ The page cache is warm, the links are emulated, and every answer is checked. The
 """
 
 import argparse
+import functools
 import statistics
 import time
 from pathlib import Path
+
+import hist
+import numpy as np
 
 import livehist
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, SITES, prepare_dataset
 from benchmarks.process_usage import measure_usage
 from benchmarks.reference import check_outputs
-from benchmarks.uneven.analyses import process_variations, process_variations_2gb, process_variations_200mb
+from benchmarks.uneven.analyses import process_variations
 from benchmarks.workloads import process_typical
+
+
+def fill_every_bin(events, megabytes):
+    histogram = hist.Hist.new.Int(0, megabytes, flow=False).Reg(62_500, 0, 1, flow=False).Weight()
+    weight = float(events.genWeight[0] * events.MET_pt[0])
+    bins = np.asarray(histogram.view()).T.view(np.float64)
+    np.random.default_rng(0).random(out=bins)
+    bins *= abs(weight)
+    return {"bins": histogram}
+
 
 ANALYSES = {
     "typical": process_typical,
     "22MB": process_variations,
-    "200MB": process_variations_200mb,
-    "2GB": process_variations_2gb,
+    "500MB": functools.partial(fill_every_bin, megabytes=500),
+    "2GB": functools.partial(fill_every_bin, megabytes=2000),
 }
 STAGES = ("all chunks processed", "last batch received", "status complete")
 

@@ -98,7 +98,8 @@ def _build_large_outputs():
     """Return 50 histograms with the size of the typical query's. Their contents are arbitrary and are not checked."""
     weights = np.random.default_rng(0).random(LARGE_BIN_COUNT)
     histogram = hist.Hist.new.Int(0, LARGE_BIN_COUNT).Weight().fill(np.arange(LARGE_BIN_COUNT), weight=weights)
-    return Outputs.from_user({"variations": dict.fromkeys(range(WEIGHT_VARIATION_COUNT), histogram)}, 0)
+    outputs = Outputs.from_user({"variations": dict.fromkeys(range(WEIGHT_VARIATION_COUNT), histogram)}, 0)
+    return Partial.decode(b"".join(Partial(outputs=outputs).encode())).outputs  # Runs share its packed segments.
 
 
 class SyntheticFileService:
