@@ -67,7 +67,9 @@ def time_small_queries(fleet, stop_time):
 
 def main():
     arguments = parse_arguments()
-    settings = FleetSettings(6, arguments.queries, 6, 4000, 3.0, {"small": 6}, large_result_datasets=("data",))
+    settings = FleetSettings(
+        48, 1 + arguments.queries // 20, 8, 4000, 2.0, {"small": 6}, large_result_datasets=("data",)
+    )
     context = multiprocessing.get_context("spawn")
     with start_fleet(settings, arguments.masters) as fleet, context.Pool(WATCHER_PROCESS_COUNT) as watchers:
         for name in ("data", "small"):

@@ -30,8 +30,8 @@ WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added
 _MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window may decode every source segment.
 _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
-_THREAD_COUNT = min(4, os.cpu_count() or 1)
-_MIN_PARALLEL_ADDENDS = 3  # With fewer per segment, handing over the GIL costs more than threads gain.
+_MAX_THREAD_COUNT = 8  # More would mostly wait for the GIL.
+_MIN_ADDENDS_PER_THREAD = 6
 
 Addends = tuple[ArraySegment, ...]
 
@@ -123,7 +123,7 @@ class SegmentedArray(ExactArray):
             mask, values = sum_segments(segments)
             return Tiles(mask, values.round()).pack(8 * self.length)
 
-        _replace_addends([result := self.copy()], bool, round_addends)
+        _replace_addends([result := self.copy()], _needs_rounding, round_addends)
         return result
 
     def to_floats(self) -> Floats:
@@ -188,12 +188,13 @@ def _replace_addends(
 
     tables = [array.addends_by_index for array in arrays]
     locations = [(table, index) for table in tables for index, segments in table.items() if predicate(segments)]
-    parallel_count = sum(len(table[index]) >= _MIN_PARALLEL_ADDENDS for table, index in locations)
-    if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
+    addend_count = sum(len(table[index]) for table, index in locations)
+    thread_count = min(_MAX_THREAD_COUNT, len(locations), addend_count // _MIN_ADDENDS_PER_THREAD)
+    if thread_count < 2 or (thread_count := min(thread_count, len(os.sched_getaffinity(0)))) < 2:
         for location in locations:
             replace_segment(location)
         return
-    with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
+    with ThreadPoolExecutor(thread_count, "segments") as pool:  # In a shared pool, small sums would wait.
         list(pool.map(replace_segment, locations))
 
 
@@ -253,6 +254,11 @@ def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:
     for index, start in enumerate(range(0, array.length, SEGMENT_LENGTH)):
         if tiles := Tiles.gather_filled(array.get_slice(start, min(start + SEGMENT_LENGTH, array.length))):
             yield index, tiles
+
+
+def _needs_rounding(segments: Addends) -> bool:
+    record = segments[0].content.record
+    return len(segments) > 1 or record.term_count > 1 or record.has_carries or not segments[0].is_packed
 
 
 def _is_sum_due(segments: Addends) -> bool:
