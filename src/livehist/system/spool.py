@@ -4,6 +4,7 @@ The kernel caches those files while it has memory, and writes them to disk when 
 called `configure_spool` has no budget. See journal/segmented-partials.md.
 """
 
+import functools
 import logging
 import math
 import mmap
@@ -15,13 +16,18 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from cachetools.func import ttl_cache
 from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer, count_bytes
+from livehist.system.memory import SystemMemory
 from livehist.system.spool_files import SpoolFiles, SpoolMapping
 
 _SLICE_BYTES = 4 << 20
 MIN_SPILLED_BYTES = 256 << 10
+UNCONDITIONAL_BYTES = 256 << 20  # The part of a budget that does not depend on the machine's available memory.
+MIN_AVAILABLE_FRACTION = 0.25
+_MEASUREMENT_SECONDS = 0.02
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +45,7 @@ def create_usages(process_count: int) -> memoryview:
     return memoryview(mmap.mmap(-1, 8 * process_count)).cast("q")
 
 
+_get_system_memory = functools.cache(SystemMemory)
 _budget = _Budget()
 _budget_lock = threading.RLock()  # A finalizer can run in the thread that holds it.
 
@@ -51,7 +58,19 @@ def configure_spool(directory: Path, max_memory_bytes: int, usages: memoryview |
 
 def has_memory(byte_count: int) -> bool:
     """A buffer may take a quarter of the remaining budget, so that large buffers leave some to smaller ones."""
-    return byte_count < MIN_SPILLED_BYTES or sum(_budget.usages) + 4 * byte_count <= _budget.max_bytes
+    if byte_count < MIN_SPILLED_BYTES or _budget.files is None:
+        return True
+    needed_bytes = sum(_budget.usages) + 4 * byte_count
+    return needed_bytes <= _budget.max_bytes and (
+        needed_bytes <= UNCONDITIONAL_BYTES or 4 * byte_count <= _measure_spare_bytes()
+    )
+
+
+@ttl_cache(1, _MEASUREMENT_SECONDS)
+def _measure_spare_bytes() -> float:
+    """The budgets of the daemons on one machine may add up to more than its memory."""
+    memory = _get_system_memory()
+    return memory.measure_available_bytes() - MIN_AVAILABLE_FRACTION * memory.total_bytes
 
 
 def track_memory(array: NDArray[Any]) -> None:

@@ -224,3 +224,22 @@ def test_merged_shards_join_to_the_sum_and_are_balanced(any_budget, is_received)
 def test_shards_of_different_partials_do_not_join():
     with pytest.raises(ProtocolError, match="coverage"):
         join_shards([split_partial(create_partial(1, rank), 2)[rank] for rank in range(2)])
+
+
+@pytest.mark.parametrize(("spare_bytes", "spills_large_buffer"), [(2**40, False), (0, True)])
+def test_large_budget_applies_only_while_the_machine_has_memory(
+    set_budget, monkeypatch, spare_bytes, spills_large_buffer
+):
+    set_budget(2**34)
+    monkeypatch.setattr(spool, "_measure_spare_bytes", lambda: spare_bytes)
+    assert spool.has_memory(spool.UNCONDITIONAL_BYTES // 8)
+    assert spool.has_memory(spool.UNCONDITIONAL_BYTES) != spills_large_buffer
+
+
+def test_budget_is_shared_with_the_other_processes_of_a_daemon(set_budget, tmp_path):
+    spool.configure_spool(tmp_path, 8 << 20, usages := spool.create_usages(2), index=1)
+    buffer = spool.allocate_buffer(1 << 20)
+    assert list(usages) == [0, len(buffer)]
+    assert spool.has_memory(1 << 20)
+    usages[0] = 4 << 20
+    assert not spool.has_memory(1 << 20)
