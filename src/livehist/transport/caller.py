@@ -23,7 +23,6 @@ from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_rou
 MAX_STRIPE_COUNT = 4
 MIN_STRIPE_BYTES = 2 << 20
 MIN_STRIPING_ROUND_TRIP_SECONDS = 0.010
-MIN_LOCAL_STRIPING_BYTES = 128 << 20  # On a fast link, one thread's decryption and page faults are the limit.
 BULK_IDLE_TIMEOUT_SECONDS = 3600.0
 
 
@@ -95,8 +94,6 @@ class Caller:
 
 def _choose_stripe_count(connection: Connection, size: int) -> int:
     stripe_count = min(MAX_STRIPE_COUNT, size // MIN_STRIPE_BYTES)
-    if size >= MIN_LOCAL_STRIPING_BYTES:
-        return stripe_count
     if stripe_count > 1 and get_round_trip_seconds(connection.stream.get_socket()) >= MIN_STRIPING_ROUND_TRIP_SECONDS:
         return stripe_count
     return 1

@@ -243,3 +243,13 @@ def test_budget_is_shared_with_the_other_processes_of_a_daemon(set_budget, tmp_p
     assert spool.has_memory(1 << 20)
     usages[0] = 4 << 20
     assert not spool.has_memory(1 << 20)
+
+
+@pytest.mark.parametrize(("spread", "is_rounded"), [(0.1, False), (10, True)])
+def test_view_of_a_very_long_array_is_rounded_only_if_that_shrinks_it(monkeypatch, spread, is_rounded):
+    monkeypatch.setattr("livehist.outputs.arrays.segmented._MIN_UNROUNDED_COUNT", 4)
+    values = np.random.default_rng(0).lognormal(0, spread, (2, 6 * SEGMENT_LENGTH))
+    total = receive_partial(merge_partials(map(create_partial, values, range(2))))
+    view = Partial(total.coverage, total.outputs.round())
+    assert (count_bytes(view.encode()) < count_bytes(total.encode())) == is_rounded
+    assert np.array_equal(receive_partial(view).outputs.to_user(), values[0] + values[1])

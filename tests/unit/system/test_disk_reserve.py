@@ -55,4 +55,4 @@ def test_master_frees_its_ballast_before_it_opens_its_store(tmp_path, disk, monk
     disk.free = 0
     monkeypatch.setattr(assembly, "open_metadata_store", open_store)
     with pytest.raises(OSError, match="ballast exists: False"):
-        asyncio.run(assembly._assemble_master(SimpleNamespace(state_directory=tmp_path), None, None))
+        asyncio.run(assembly._assemble_master(SimpleNamespace(state_directory=tmp_path), None, None, None))

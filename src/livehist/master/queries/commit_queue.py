@@ -6,7 +6,7 @@ Batches that arrive during the wait join the commit.
 import asyncio
 import heapq
 
-MAX_RUNNING_COMMITS = 8  # Twice what the blob store writes at once, so that merges and transactions overlap with that.
+MAX_RUNNING_COMMITS = 12  # Twice what the blob store writes at once, so that merges and transactions overlap with that.
 
 
 class CommitQueue:

@@ -30,8 +30,10 @@ WINDOW_LENGTH = 16 * SEGMENT_LENGTH  # Rows that change their position are added
 _MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window may decode every source segment.
 _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
-_MAX_THREAD_COUNT = 8  # More would mostly wait for the GIL.
-_MIN_ADDENDS_PER_THREAD = 6
+_THREAD_COUNT = min(4, os.cpu_count() or 1)
+_MIN_PARALLEL_ADDENDS = 2  # With fewer per segment, handing over the GIL costs more than threads gain.
+_MIN_UNROUNDED_COUNT = 64  # Of segments.
+_MAX_UNROUNDED_SIZE_RATIO = 1.2  # Rounding runs at five times the speed of a 1 Gbit/s link, so it must save a fifth.
 
 Addends = tuple[ArraySegment, ...]
 
@@ -119,11 +121,19 @@ class SegmentedArray(ExactArray):
                         total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
 
     def round(self) -> "SegmentedArray":
+        """A very long array keeps its packed sums exact if rounding hardly shrinks a sample of them."""
+
         def round_addends(segments: Addends) -> ArraySegment:
             mask, values = sum_segments(segments)
             return Tiles(mask, values.round()).pack(8 * self.length)
 
-        _replace_addends([result := self.copy()], _needs_rounding, round_addends)
+        result = self.copy()
+        packed = [segments for segments in result.addends_by_index.values() if not _needs_packing(segments)]
+        sample = packed[:: len(packed) // 4] if len(packed) >= _MIN_UNROUNDED_COUNT else []
+        exact_bytes = sum(count_bytes(segment.buffers) for (segment,) in sample)
+        rounded_bytes = sum(count_bytes(round_addends(segments).buffers) for segments in sample)
+        keeps_terms = exact_bytes < _MAX_UNROUNDED_SIZE_RATIO * rounded_bytes
+        _replace_addends([result], _needs_packing if keeps_terms else _needs_rounding, round_addends)
         return result
 
     def to_floats(self) -> Floats:
@@ -170,11 +180,7 @@ class SegmentedArray(ExactArray):
 def pack_addends(arrays: Sequence[SegmentedArray]) -> None:
     """Leave one packed addend per segment."""
     byte_count = sum(8 * array.length for array in arrays)
-    _replace_addends(
-        arrays,
-        lambda segments: len(segments) > 1 or not segments[0].is_packed,
-        lambda segments: sum_segments(segments).pack(byte_count),
-    )
+    _replace_addends(arrays, _needs_packing, lambda segments: sum_segments(segments).pack(byte_count))
 
 
 def _replace_addends(
@@ -188,13 +194,12 @@ def _replace_addends(
 
     tables = [array.addends_by_index for array in arrays]
     locations = [(table, index) for table in tables for index, segments in table.items() if predicate(segments)]
-    addend_count = sum(len(table[index]) for table, index in locations)
-    thread_count = min(_MAX_THREAD_COUNT, len(locations), addend_count // _MIN_ADDENDS_PER_THREAD)
-    if thread_count < 2 or (thread_count := min(thread_count, len(os.sched_getaffinity(0)))) < 2:
+    parallel_count = sum(len(table[index]) >= _MIN_PARALLEL_ADDENDS for table, index in locations)
+    if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
         for location in locations:
             replace_segment(location)
         return
-    with ThreadPoolExecutor(thread_count, "segments") as pool:  # In a shared pool, small sums would wait.
+    with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
         list(pool.map(replace_segment, locations))
 
 
@@ -256,9 +261,13 @@ def _iter_tiles(array: ExactArray) -> Iterator[tuple[int, Tiles]]:
             yield index, tiles
 
 
+def _needs_packing(segments: Addends) -> bool:
+    return len(segments) > 1 or not segments[0].is_packed
+
+
 def _needs_rounding(segments: Addends) -> bool:
     record = segments[0].content.record
-    return len(segments) > 1 or record.term_count > 1 or record.has_carries or not segments[0].is_packed
+    return _needs_packing(segments) or record.term_count > 1 or record.has_carries
 
 
 def _is_sum_due(segments: Addends) -> bool:

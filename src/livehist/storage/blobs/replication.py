@@ -28,7 +28,7 @@ from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import get_time, map_bounded
 from livehist.transport.interface import Network, Reply, Request
 
-MAX_LARGE_WRITES_PER_PEER = 2  # More would only fill the link's queue, in which commits and views also wait.
+MAX_LARGE_WRITES_PER_PEER = 3  # More would only fill the link's queue, in which commits and views also wait.
 MAX_UNCONTENDED_WRITES = 2  # Of large blobs.
 REPAIR_DELAY_SECONDS = 15.0  # For a temporary blob that only a majority has.
 MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
