@@ -62,6 +62,12 @@ def test_entries_apply_to_work_items_and_to_every_run(storage, client):
         runner(items[:1], len)
 
 
+def test_file_that_is_listed_twice_counts_once_with_a_warning(storage, client):
+    fileset = {"dy": [str(storage / "eos/cms/store/nano.root")] * 2}
+    with pytest.warns(UserWarning, match="more than once.*\nnano.root"):
+        assert livehist.coffea.Runner(client, BaseSchema)(fileset, lambda events: len(events)) == 700
+
+
 def test_files_keep_the_paths_of_the_fileset(storage, client):
     (storage / "link").symlink_to(storage / "fnal/ext")
     runner, reference = create_runners(client)

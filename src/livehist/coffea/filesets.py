@@ -5,7 +5,7 @@ import dataclasses
 import os
 import uuid
 import warnings
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Self
 
@@ -145,6 +145,10 @@ class Fileset:
     def _build_entry(self, dataset: str) -> FilesetEntry:
         """A file that several patterns match has the first path that names it."""
         (patterns, metadata, _), resolved = self._datasets[dataset], self.resolved[dataset]
+        counts = Counter(index for indexes in resolved.resolution.file_indexes for index in indexes)
+        if names := [resolved.files[index].name for index, count in counts.items() if count > 1]:
+            message = f"data set {dataset!r} lists these files more than once, and each counts once, unlike in coffea"
+            warnings.warn(f"{message}:\n{_join_problems(names)}", stacklevel=2)
         path_by_name: dict[str, str] = {}
         for item, indexes in zip(patterns, resolved.resolution.file_indexes, strict=True):
             for file in map(resolved.files.__getitem__, indexes):
