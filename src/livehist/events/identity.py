@@ -13,14 +13,19 @@ A revision changes with every modification. It is a scope followed by a digest, 
 | URL      | the server's full stamp       | each URL in the oldest manifests, with that URL as scope      |
 """
 
+import itertools
 import os
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import xxhash
 from msgspec.structs import replace
 
+from livehist.events.backends.byte_ranges import Part, extract_ranges
 from livehist.events.backends.interface import ByteRange, FileHandle
-from livehist.events.index.extents import align_range, compute_extent_checksums
+from livehist.events.backends.local import MAX_NEWLY_CACHED_BYTES, LocalFile
+from livehist.events.index.extents import compute_extent_checksums
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
@@ -29,7 +34,8 @@ SAMPLE_COUNT = 32
 SAMPLE_BYTES = 8 << 10
 
 _HASH_BLOCK_BYTES = 1 << 20
-_READ_BLOCK_BYTES = 8 << 20
+_REQUEST_BYTES = 4 << 20
+_DIRECT_READAHEAD_COUNT = 3
 _SCOPE_BYTES = 8
 _CONTENT_SCOPE = bytes(_SCOPE_BYTES)
 _BASKETS_SCOPE = b"baskets".ljust(_SCOPE_BYTES)
@@ -49,52 +55,60 @@ def compute_fingerprint(handle: FileHandle) -> bytes:
     return xxhash.xxh3_128_digest(b"".join(handle.read_ranges(list_sampled_ranges(handle.size))), seed=handle.size)
 
 
+def _iter_blocks(handle: FileHandle, readahead_count: int) -> Iterator[Buffer]:
+    """A small or cached path has the kernel's readahead, and blocks that fit in the CPU's cache."""
+    size, read_ranges = handle.size, handle.read_ranges
+    if isinstance(handle, LocalFile) and size > MAX_NEWLY_CACHED_BYTES and not handle.is_cached(0, size):
+        read_ranges, readahead_count = handle.read_directly, _DIRECT_READAHEAD_COUNT
+    block_size = _REQUEST_BYTES if readahead_count else _HASH_BLOCK_BYTES
+    requests = ([(offset, min(block_size, size - offset))] for offset in range(0, size, block_size))
+    if not readahead_count or size <= block_size:
+        yield from itertools.chain.from_iterable(map(read_ranges, requests))
+        return
+    threads = ThreadPoolExecutor(readahead_count)  # New ones, which inherit the priority of a background scan.
+    try:
+        futures = deque(threads.submit(read_ranges, item) for item in itertools.islice(requests, readahead_count))
+        while futures:
+            blocks = futures.popleft().result()
+            futures.extend(threads.submit(read_ranges, item) for item in itertools.islice(requests, 1))
+            yield from blocks
+    finally:
+        threads.shutdown(wait=False, cancel_futures=True)
+
+
 class ContentHasher:
     """Computes the content revision from the bytes that are read through it, and those in between.
 
-    Each read of `handle` has at least `readahead_bytes`, in blocks that a backend can request in parallel.
+    With `readahead_count`, that many blocks are read at once, while earlier ones are hashed.
     """
 
-    def __init__(self, handle: FileHandle, readahead_bytes: int = 0, hashes_extents: bool = False) -> None:
+    def __init__(self, handle: FileHandle, readahead_count: int = 0, hashes_extents: bool = False) -> None:
         self.extent_checksums = bytearray()
         self._hashes_extents = hashes_extents
         self._handle = handle
-        self._readahead_bytes = readahead_bytes
+        self._blocks = _iter_blocks(handle, readahead_count)
         self._digest = xxhash.xxh3_128()
         self._hashed_size = 0
-        self._window = memoryview(b"")  # The bytes that end at `_hashed_size`.
+        self._window: list[Part] = []  # The blocks that end at `_hashed_size`.
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Read the span of `ranges`. The spans of successive calls should ascend."""
-        start = min((offset for offset, _ in ranges), default=0)
-        stop = max((offset + size for offset, size in ranges), default=0)
-        self._hash_until(start)
-        if stop > self._hashed_size:
-            self._advance_window(start, stop)
-        if start < (window_start := self._hashed_size - len(self._window)):
-            return self._handle.read_ranges(ranges)
-        return [self._window[offset - window_start :][:size] for offset, size in ranges]
+        if ranges:
+            self._hash_until(max([offset + size for offset, size in ranges]), min(ranges)[0])
+        return extract_ranges(self._window, ranges) or self._handle.read_ranges(ranges)
 
     def finish_revision(self) -> bytes:
-        self._hash_until(self._handle.size)
+        self._hash_until(self._handle.size, self._handle.size)
         return _CONTENT_SCOPE + self._digest.digest()
 
-    def _hash_until(self, stop: int) -> None:
+    def _hash_until(self, stop: int, window_start: int) -> None:
         while self._hashed_size < stop:
-            self._advance_window(self._hashed_size, min(stop, self._hashed_size + _HASH_BLOCK_BYTES))
-
-    def _advance_window(self, start: int, stop: int) -> None:
-        stop = min(max(stop, start + self._readahead_bytes), self._handle.size)
-        if self._hashes_extents:
-            stop = sum(align_range((0, stop), self._handle.size))
-        offsets = range(start, stop, _READ_BLOCK_BYTES)
-        blocks = self._handle.read_ranges([(offset, min(_READ_BLOCK_BYTES, stop - offset)) for offset in offsets])
-        self._window = memoryview(blocks[0] if len(blocks) == 1 else b"".join(blocks))
-        new_content = self._window[self._hashed_size - start :]
-        self._digest.update(new_content)
-        if self._hashes_extents:
-            self.extent_checksums += compute_extent_checksums(new_content)
-        self._hashed_size = stop
+            self._window = [part for part in self._window if part[0] + len(part[1]) > window_start]
+            self._window.append((self._hashed_size, block := next(self._blocks)))
+            self._digest.update(block)
+            if self._hashes_extents:
+                self.extent_checksums += compute_extent_checksums(block)
+            self._hashed_size += len(block)
 
 
 def is_content_revision(revision: bytes) -> bool:

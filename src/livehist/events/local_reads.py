@@ -4,7 +4,6 @@ import _thread
 import functools
 import os
 import queue
-import time
 import weakref
 from concurrent.futures import Future
 from contextlib import suppress
@@ -15,7 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.errors import ReadError
-from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile
+from livehist.events.backends.local import (
+    DIRECT_ALIGNMENT,
+    MAX_NEWLY_CACHED_BYTES,
+    MIN_DENSE_RANGE_BYTES,
+    LocalFile,
+    allocate_aligned_buffer,
+)
 from livehist.events.decoding.kernels import can_cache_kernels, merge_ranges
 from livehist.events.sources import FileSource, ReadResult
 from livehist.system.linux import get_fork_count, libc
@@ -23,11 +28,7 @@ from livehist.system.native_calls import call_address, get_function_address
 
 THREAD_COUNT = 2  # The disk has a request while the other thread waits for the GIL.
 MAX_GAP_BYTES = 4 << 10
-# Beyond a quarter of its core's share of the memory, a scan would only evict what it and others have read.
-# A repeated one may take half. What is cached already does not count.
-MAX_NEWLY_CACHED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // (4 * (os.cpu_count() or 1))
 
-_DIRECT_ALIGNMENT = 4096
 _PREAD, _ADVISE = (get_function_address(libc, name) for name in ("pread", "posix_fadvise"))
 _WILL_NEED = os.POSIX_FADV_WILLNEED
 _newly_cached_bytes = 0
@@ -81,11 +82,8 @@ class LocalRead:
         self._is_sparse = size < len(self._extents) * MIN_DENSE_RANGE_BYTES
         self._is_direct = not self._is_sparse and self._exceeds_page_cache(size, source.is_reused)
         if self._is_direct:
-            self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES, _DIRECT_ALIGNMENT)
-            buffer = np.empty(size + _DIRECT_ALIGNMENT, np.uint8)
-            self._buffer = buffer[-buffer.ctypes.data % _DIRECT_ALIGNMENT :]
-        else:
-            self._buffer = np.empty(size, np.uint8)
+            self._extents, self._positions, size = merge_ranges(ranges, MAX_GAP_BYTES, DIRECT_ALIGNMENT)
+        self._buffer = allocate_aligned_buffer(size) if self._is_direct else np.empty(size, np.uint8)
         self._fork_count = get_fork_count()
         self._future: Future[bool] | None = None
         if not is_needed_now:
@@ -109,11 +107,9 @@ class LocalRead:
         return (self._buffer, self._positions) if is_read else None
 
     def _exceeds_page_cache(self, byte_count: int, is_reused: bool) -> bool:
-        """The probe itself caches a few pages, so each is at another offset."""
         global _newly_cached_bytes
-        offset, size = self._extents[len(self._extents) // 2].tolist()
         with self._track_read:
-            if self._handle.is_cached(offset + time.monotonic_ns() % size):
+            if self._handle.is_cached(*self._extents[len(self._extents) // 2].tolist()):
                 return False
         _newly_cached_bytes += byte_count
         return _newly_cached_bytes > MAX_NEWLY_CACHED_BYTES * (2 if is_reused else 1)

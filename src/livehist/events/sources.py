@@ -53,7 +53,7 @@ SMALL_FILE_BYTES = 16 << 20
 REGISTRATION_DEPTHS = (ScanDepth.REFRESH, ScanDepth.CONTENT, ScanDepth.COMPARED_CONTENT)
 
 _MIRROR_OPEN_COUNT = 16
-_URL_READAHEAD_BYTES = 32 << 20
+_URL_READAHEAD_COUNT = 8
 _KERNEL_TICK_SECONDS = 0.02
 _MAX_STAMP_DELAY_SECONDS = 2.0
 
@@ -264,7 +264,9 @@ class FileSource:
         self._store.save(identity)
 
     def _create_hasher(self, handle: FileHandle, hashes_extents: bool = False) -> ContentHasher:
-        return ContentHasher(handle, _URL_READAHEAD_BYTES if is_url(self.location) else 0, hashes_extents)
+        if is_url(self.location):
+            return ContentHasher(handle, _URL_READAHEAD_COUNT, hashes_extents)
+        return ContentHasher(self.handle if isinstance(handle, PreloadedFile) else handle, 0, hashes_extents)
 
     def _is_current(self, stored: StoredIndex, is_registration: bool) -> bool:
         if stored.stamp != self.handle.stamp:

@@ -7,6 +7,9 @@ import subprocess
 import sys
 from collections.abc import Callable, Mapping
 
+# Otherwise the buffers of each read, and the LZMA dictionary of each basket, are mapped and faulted in anew.
+_ALLOCATOR_VARIABLES = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(128 << 20)}
+
 
 class ForkClient:
     """Runs the fork server of `module`, and starts it again if it has ended."""
@@ -29,7 +32,7 @@ class ForkClient:
                     [sys.executable, "-P", "-m", self._module],
                     stdin=peer.fileno(),
                     stdout=subprocess.DEVNULL,
-                    env={**self._build_environment(), **variables},
+                    env={**self._build_environment(), **variables, **_ALLOCATOR_VARIABLES},
                     process_group=0,  # Keeps a terminal's Ctrl-C from it; it ends when `control` closes.
                 )
             self._server = process, control

@@ -6,6 +6,7 @@ import re
 import shutil
 import struct
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ import uproot
 from livehist.errors import ReadError
 from livehist.events.backends import local
 from livehist.events.backends.interface import get_backend
+from livehist.events.backends.local import LocalFile
 from livehist.events.files import scan_file
 from livehist.events.identity import have_conflict
 from livehist.events.run_sums import sum_runs
@@ -190,3 +192,14 @@ def test_shorter_partial_response_is_continued(server):
 
     server.edit_response = limit_response
     assert read_whole_file(f"{server.url}/a.root") == (server.directory / "a.root").read_bytes()
+
+
+def test_direct_reads_give_the_revision_and_checksums_of_buffered_ones(tmp_path, monkeypatch):
+    with uproot.recreate(path := tmp_path / "a.root", compression=None) as file:
+        file.mktree("Events", {"x": np.arange(1_500_000), "y": np.arange(1_500_000) % 7})
+    expected = scan_file(str(path), "a.root", "Events", str(tmp_path / "buffered"), ScanDepth.CONTENT)
+    monkeypatch.setattr("livehist.events.identity.MAX_NEWLY_CACHED_BYTES", 0)
+    monkeypatch.setattr(LocalFile, "is_cached", lambda *_: False)
+    with mock.patch.object(LocalFile, "read_directly", autospec=True, side_effect=LocalFile.read_directly) as read:
+        assert scan_file(str(path), "a.root", "Events", str(tmp_path / "direct"), ScanDepth.CONTENT) == expected
+    assert read.call_count > 3

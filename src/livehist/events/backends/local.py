@@ -3,13 +3,27 @@
 import contextlib
 import os
 import stat
+import time
 from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange, DirectoryEntry, StaleHandleError
 from livehist.model.codec import Buffer
 
 MIN_DENSE_RANGE_BYTES = 128 << 10  # On average. Smaller ranges need the deep queue of `start_readahead`.
+# Beyond a quarter of its core's share of the memory, a scan would only evict what it and others have read.
+# A repeated one may take half. What is cached already does not count.
+MAX_NEWLY_CACHED_BYTES = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // (4 * (os.cpu_count() or 1))
+DIRECT_ALIGNMENT = 4096
+
+
+def allocate_aligned_buffer(size: int) -> NDArray[np.uint8]:
+    """Return a buffer for direct I/O, with `size` rounded up."""
+    buffer = np.empty(size + 2 * DIRECT_ALIGNMENT, np.uint8)
+    return buffer[-buffer.ctypes.data % DIRECT_ALIGNMENT :][: size + -size % DIRECT_ALIGNMENT]
 
 
 def _encode_stamp(status: os.stat_result) -> bytes:
@@ -73,10 +87,25 @@ class LocalFile:
         if stamp != self.stamp:
             raise StaleHandleError(f"{self._path} changed while it was being read")
 
-    def is_cached(self, offset: int) -> bool:
-        """Return whether the page cache has the byte at `offset`; True if the file system does not tell."""
+    def read_directly(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
+        """Like `read_ranges`, but past the page cache if the file system allows that. The offsets must be aligned."""
+        buffers = [allocate_aligned_buffer(size).data for _, size in ranges]
+        with contextlib.suppress(ReadError):
+            with self.open_descriptor(is_direct=True) as descriptor:
+                counts = [
+                    os.preadv(descriptor, [buffer], item[0]) for buffer, item in zip(buffers, ranges, strict=True)
+                ]
+            if all(count >= size for count, (_, size) in zip(counts, ranges, strict=True)):
+                return [buffer[:size] for buffer, (_, size) in zip(buffers, ranges, strict=True)]
+        return self.read_ranges(ranges)
+
+    def is_cached(self, offset: int, size: int) -> bool:
+        """Return whether the page cache has a byte of this range; True if the file system does not tell.
+
+        The probe itself caches a few pages, so each is of another byte.
+        """
         try:
-            os.preadv(self._file.fileno(), [bytearray(1)], offset, os.RWF_NOWAIT)
+            os.preadv(self._file.fileno(), [bytearray(1)], offset + time.monotonic_ns() % size, os.RWF_NOWAIT)
         except (OSError, ValueError) as error:
             return not isinstance(error, BlockingIOError)
         return True

@@ -21,15 +21,12 @@ from livehist.system.channel import AsyncChannel
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
-# Otherwise the LZMA dictionary of each basket and the buffers of each call are mapped and faulted in anew.
-_READER_ENVIRONMENT = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(128 << 20)}
-
 
 def _build_environment(hidden_paths: Sequence[str]) -> dict[str, str]:
     if not hidden_paths:
-        return os.environ | _READER_ENVIRONMENT
+        return dict(os.environ)
     confinement = {CONFINEMENT_VARIABLE: json.dumps(build_confinement(hidden_paths))}
-    return build_template_environment() | get_connection_variables() | confinement | _READER_ENVIRONMENT
+    return build_template_environment() | get_connection_variables() | confinement
 
 
 @dataclass
