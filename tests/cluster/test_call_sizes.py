@@ -13,7 +13,7 @@ from livehist.model.chunks import MAX_CALL_BYTES
 
 EVENT_COUNT, CLUSTER_EVENT_COUNT = 6400, 100
 COLUMN_NAMES = [f"c{index}" for index in range(5)]
-COLUMN_BYTES = MAX_CALL_BYTES * 9 // 20  # Two columns fit in one call, four in two calls, and five in four.
+COLUMN_BYTES = MAX_CALL_BYTES * 42 // 100  # Two columns fit in one call, four in two calls, and five in four.
 
 
 @pytest.fixture(scope="module")

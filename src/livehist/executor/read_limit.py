@@ -28,7 +28,8 @@ from livehist.model.chunks import MAX_CALL_BYTES, Chunk
 from livehist.model.subchunks import get_depth
 from livehist.outputs.derived import capture_tables
 
-FIRST_ATTEMPT_BYTES = MAX_CALL_BYTES // 2  # An executor's first call is abandoned for a probe at this size.
+SUBCHUNK_BYTES = 128 << 20  # At most. Halving a chunk that is only a little larger would not repay its probe.
+FIRST_ATTEMPT_BYTES = 64 << 20  # An executor's first call is abandoned for a probe at this size.
 
 WrapMonitor = Callable[[Monitor], Monitor]
 
@@ -108,8 +109,9 @@ class ReadLimit:
             meter, part = _ReadMeter(self._scratch_directory), select_events(chunk, 0, -(-event_count // PROBE_DIVISOR))
             run_probe(part, functools.partial(meter.call_analysis, _call_probe))
             self._event_bytes = meter.event_bytes
-            depth = math.ceil(math.log2(max(1.0, meter.event_bytes * event_count / MAX_CALL_BYTES)))
-            return min(depth, chunk.count_possible_halvings())
+            if (byte_count := meter.event_bytes * event_count) <= MAX_CALL_BYTES:
+                return 0
+            return min(math.ceil(math.log2(byte_count / SUBCHUNK_BYTES)), chunk.count_possible_halvings())
 
         is_first = self._event_bytes is None and not get_depth(chunk.index)
         if is_first and attempt_call(FIRST_ATTEMPT_BYTES):

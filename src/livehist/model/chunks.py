@@ -55,7 +55,7 @@ FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 4, but the submitter has chosen ea
 # The rule of `livehist.executor.splitting`, which also limits a call's bytes in a divisible plan. Version 0 splits a
 # chunk only to fit in memory or in `chunk_timeout`.
 SPLIT_VERSION = 1
-MAX_CALL_BYTES = 128 << 20  # Compressed, of the columns that the analysis reads.
+MAX_CALL_BYTES = 192 << 20  # Compressed, of the columns that the analysis reads.
 MOMENT_CHUNKS_PER_DATASET = 64
 
 
