@@ -239,13 +239,7 @@ class Executor:
             if not (is_splittable and spec.is_divisible):
                 add_outputs(lambda monitor: monitor)
             elif depth := self._read_limit.process_chunk(chunk, add_outputs, run_probe):
-                part_sum = None
-                for subchunk in chunk.list_subchunks(depth):
-                    part = msgspec.structs.replace(chunk, start=subchunk.start, stop=subchunk.stop)
-                    value = self._analyze_part(spec, position, usage, self._read_channel, part, call_unmonitored)
-                    part_sum = append_part(part_sum, part, value, spec.job)
-                assert part_sum is not None
-                total.add_split_chunk(part_sum)
+                return ChunkDivision(chunk.index, depth)
         except MemoryError:
             os._exit(MEMORY_ERROR_EXIT_CODE)  # A merge may have been interrupted.
         except _UnreadableChunkError as error:

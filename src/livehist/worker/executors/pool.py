@@ -116,7 +116,7 @@ class ExecutorPool:
         template_hash_secret: bytes = b"",
         shortens_calls: bool = True,
     ) -> None:
-        self._shortens_calls = False
+        self._shortens_calls = shortens_calls
         self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
