@@ -41,8 +41,10 @@ from livehist.model.subchunks import (
     get_depth,
     get_parent,
     list_halves,
+    merge_halves,
     select_subchunks,
     to_array,
+    to_bitmap,
 )
 
 DEFAULT_CHUNK_SIZE = 100_000
@@ -395,7 +397,7 @@ class ChunkPlan:
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         selection = to_array(indexes)
         if select_subchunks(indexes):
-            return build_subchunks(indexes, self.build_chunks(BitMap((selection & PLAN_INDEX_MASK).tolist())))
+            return build_subchunks(indexes, self.build_chunks(to_bitmap(selection & PLAN_INDEX_MASK)))
         file_indexes, starts, stops = self._rows[selection, :3].T.tolist()
         datasets = list(map(self._datasets.__getitem__, file_indexes))
         files = map(self._files.__getitem__, file_indexes)
@@ -425,12 +427,12 @@ class ChunkPlan:
         return self._rows[:, 3].copy()
 
     def count_events(self, coverage: BitMap) -> int:
-        return int(self._select_rows(coverage)[:, 3].sum())
+        return int(self._select_rows(merge_halves(coverage))[:, 3].sum())
 
     def list_ranges(self, coverage: BitMap) -> list[tuple[str, str, int, int]]:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
-        rows = self._select_rows(coverage)
+        rows = self._select_rows(coverage := merge_halves(coverage))
         rows = rows[np.lexsort((rows[:, 1], self._ranks[to_array(coverage) & PLAN_INDEX_MASK])), :3]
         for file_index, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
             dataset, file = self._datasets[file_index], self._files[file_index]

@@ -5,6 +5,7 @@ The high bits of an index number a node of that binary tree. The plan's chunk is
 which are scheduled and saved like any other chunk.
 """
 
+import array
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
@@ -57,13 +58,32 @@ def get_shares(indexes: NDArray[np.uint32]) -> NDArray[np.float32]:
     return _SHARE_BY_NODE.take(indexes >> NODE_SHIFT)
 
 
-def list_halves(index: int) -> tuple[int, int]:
-    first_index = index + (index & ~PLAN_INDEX_MASK) + FIRST_SUBCHUNK_INDEX
+def list_halves(index: Any) -> tuple[Any, Any]:
+    """`index` may be an array."""
+    first_index = index + (index >> NODE_SHIFT << NODE_SHIFT) + FIRST_SUBCHUNK_INDEX
     return first_index, first_index + FIRST_SUBCHUNK_INDEX
 
 
 def to_array(chunks: BitMap) -> NDArray[np.uint32]:
     return np.asarray(chunks.to_array())
+
+
+def to_bitmap(indexes: NDArray[Any]) -> BitMap:
+    return BitMap(array.array("I", indexes.astype(np.uint32).tobytes()))
+
+
+def _halve_chunks(chunks: BitMap) -> BitMap:
+    return to_bitmap(np.concatenate(list_halves(to_array(chunks))))
+
+
+def merge_halves(chunks: BitMap) -> BitMap:
+    """Return the fewest chunks that have the events of `chunks`."""
+    while subchunks := select_subchunks(chunks):
+        parents, counts = np.unique(get_parent(to_array(subchunks)), return_counts=True)
+        if not (complete := to_bitmap(parents[counts == 2])):
+            break
+        chunks = (chunks - _halve_chunks(complete)) | complete
+    return chunks
 
 
 def select_subchunks(chunks: BitMap) -> BitMap:
@@ -76,21 +96,21 @@ def select_descendants(chunks: BitMap, ancestors: BitMap) -> BitMap:
     parents = indexes
     while len(indexes):
         parents = get_parent(parents)
-        selected.update(indexes[np.isin(parents, to_array(ancestors))].tolist())
+        selected |= to_bitmap(indexes[np.isin(parents, to_array(ancestors))])
         indexes, parents = indexes[parents > PLAN_INDEX_MASK], parents[parents > PLAN_INDEX_MASK]
     return selected
 
 
 def _list_ancestors(chunks: BitMap) -> BitMap:
     ancestors = BitMap()
-    while chunks := BitMap(get_parent(to_array(select_subchunks(chunks))).tolist()):
+    while chunks := to_bitmap(get_parent(to_array(select_subchunks(chunks)))):
         ancestors |= chunks
     return ancestors
 
 
 def list_second_halves(chunks: BitMap) -> BitMap:
     """Return the subchunks that begin at each boundary at which a chunk was halved to give `chunks`."""
-    return BitMap(list_halves(index)[1] for index in _list_ancestors(chunks))
+    return to_bitmap(list_halves(to_array(_list_ancestors(chunks)))[1])
 
 
 def find_division(chunks: BitMap, subchunks: BitMap) -> Division:
@@ -98,7 +118,7 @@ def find_division(chunks: BitMap, subchunks: BitMap) -> Division:
     ancestors = _list_ancestors(subchunks)
     division = Division(level := chunks & ancestors, BitMap())
     while level:
-        halves = BitMap(half for index in level for half in list_halves(index))
+        halves = _halve_chunks(level)
         level = halves & ancestors
         division.subchunks.update(halves - level)
     return division

@@ -44,6 +44,8 @@ def test_any_divisions_partition_the_events_in_order(seed):
     assert divided_plan.chunks_by_replica["a"] == BitMap(chunk.index for chunk in chunks if chunk.dataset == "dy")
     assert plan.list_ranges(indexes) == plan.list_ranges(plan.all_chunks)
     assert plan.count_events(indexes) == plan.total_event_count
+    selected = random.sample(chunks, len(chunks) * 3 // 4)
+    assert plan.count_events(BitMap(chunk.index for chunk in selected)) == sum(len(x.list_entries()) for x in selected)
     chunks.sort(key=lambda chunk: (chunk.dataset, chunk.file.name, chunk.start))
     assert all(left.rank < right.rank < plan.next_rank for left, right in itertools.pairwise(chunks))
     starts = [
