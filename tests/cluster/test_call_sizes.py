@@ -4,6 +4,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import awkward as ak
 import numpy as np
 import pytest
 import uproot
@@ -98,6 +99,31 @@ def test_warm_executor_divides_like_a_cold_one(directory):
 
 def test_explicit_chunk_size_is_not_divided_by_bytes(client):
     assert client.submit(read_columns(3), "wide", chunk_size=EVENT_COUNT).result(120).outputs["starts"] == [0]
+
+
+@pytest.mark.parametrize(("options", "expected_count"), [({}, 2), ({"chunksize": 100_000}, 1)])
+def test_coffea_runner_divides_unless_it_has_a_chunksize(client, options, expected_count):
+    from coffea.nanoevents import BaseSchema
+
+    from livehist.coffea import Runner
+
+    def process(events):
+        return {"calls": 1, "sum": sum(ak.sum(events[name]) for name in COLUMN_NAMES[:3])}
+
+    outputs = Runner(client, schema=BaseSchema, **options)({"wide": ["wide.root"]}, processor_instance=process)
+    assert outputs == {"calls": expected_count, "sum": 3 * EVENT_COUNT * (COLUMN_BYTES // EVENT_COUNT // 8)}
+
+
+def test_compiled_analysis_is_divided(client):
+    @livehist.jit
+    def process(events):
+        total = 0.0
+        for event in events:
+            total += event.c0[0] + event.c1[0] + event.c2[0]
+        return total
+
+    view = client.submit(process, "wide").result(120)
+    assert (view.outputs, len(view.splits)) == (3 * EVENT_COUNT, 1)
 
 
 def test_skim_of_a_divided_chunk_keeps_its_order(client):

@@ -48,7 +48,7 @@ class Runner:
         self,
         executor: "Client",
         schema: Any = NanoAODSchema,
-        chunksize: int = DEFAULT_CHUNK_SIZE,
+        chunksize: int | None = None,
         *,
         maxchunks: int | None = None,
         skipbadfiles: bool | ExceptionClasses = False,
@@ -68,7 +68,8 @@ class Runner:
             raise InvalidRequestError("use_result_type requires skipbadfiles, which selects the errors to return")
         self.executor = executor
         self.schema = schema
-        self.chunksize = chunksize
+        self.chunksize = DEFAULT_CHUNK_SIZE if chunksize is None else chunksize
+        self._has_explicit_chunksize = chunksize is not None
         self.maxchunks = maxchunks
         self.skipbadfiles = skipbadfiles
         self.savemetrics = savemetrics
@@ -202,7 +203,9 @@ class Runner:
                 iteritems_options=iteritems_options,
                 skipped_classes=self._skipped_classes,
             )
-            options: dict[str, Any] = {"chunk_size": self.chunksize, "empty_files": True, **self._query_options}
+            options: dict[str, Any] = {"empty_files": True, **self._query_options}
+            if self._has_explicit_chunksize or self.chunksize != DEFAULT_CHUNK_SIZE:  # It turns off most splits.
+                options.setdefault("chunk_size", self.chunksize)
             if inputs.work_items is not None:
                 if (ranges := inputs.align_chunks(inputs.work_items)) is not None:
                     if options.get("entries") is not None:
