@@ -23,7 +23,7 @@ from livehist.cached_steps.step_cache import StepCache
 from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
-from livehist.events.sources import is_local
+from livehist.events.sources import Source, is_local
 from livehist.executor.call_timing import measure_call_cost
 from livehist.executor.console import ConsoleInput, debug_error
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
@@ -65,7 +65,7 @@ from livehist.system.linux import libc
 REQUEST_TYPES: Any = RunSpec | TrimHeap
 # Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
 _BATCH_SECONDS = 0.02
-_MIN_REMOTE_BATCH_LENGTH = 4  # Their round trips overlap.
+_MAX_REMOTE_FILE_COUNT = 4  # The daemon has opened that many ahead. The index of another would take round trips.
 
 
 class _UnreadableChunkError(BaseException):
@@ -314,22 +314,28 @@ class Executor:
                 raise _UnreadableChunkError(columns.read_error)
 
     def _prefetch_batch(self, spec: RunSpec, position: int) -> None:
-        """Start the reads of the chunk at `position` and of the next, and of further ones if chunks are short."""
-        deadline = time.monotonic() + _BATCH_SECONDS
+        """Start the reads of the chunk at `position` and of the next, and of further ones if chunks are short.
+
+        Remote reads take round trips, so their window advances with every chunk.
+        """
+        deadline, remote_sources = time.monotonic() + _BATCH_SECONDS, set[Source]()
         if not self._reader.predict_names():
             return
         for count, chunk in enumerate(spec.chunks[position : position + MAX_READAHEAD_COUNT]):
             if spec.is_divisible and self._read_limit.expects_division(chunk):
                 return
-            self._prefetched_position = position + count
+            self._prefetched_position = position + (1 if remote_sources else count)
             try:
                 source = self._sources.select_source(position + count)
                 if not self._reader.prefetch(source, chunk.file, chunk.start, chunk.stop):
                     return
             except ReadError:  # That chunk reports it.
                 return
-            is_long = count >= (1 if is_local(source) else _MIN_REMOTE_BATCH_LENGTH)
-            if is_long and time.monotonic() + count * self._chunk_seconds > deadline:
+            if not is_local(source):
+                remote_sources.add(source)
+                if len(remote_sources) == _MAX_REMOTE_FILE_COUNT:
+                    return
+            elif count and time.monotonic() + count * self._chunk_seconds > deadline:
                 return
 
     def _analyze_part(

@@ -21,7 +21,9 @@ from livehist.executor.read_buffer import (
 from livehist.system.channel import AsyncChannel
 from livehist.system.linux import create_sealed_memory_file
 
-MAX_CONCURRENT_READ_COUNT = 4  # Per executor. More would delay the one that it needs first.
+# Per executor. More large reads would delay the one that it needs first. Small ones mostly wait for round trips.
+MAX_LARGE_READ_COUNT, MAX_SMALL_READ_COUNT = 4, 16
+SMALL_READ_BYTES = 2 << 20
 ABANDONMENT_TIMEOUT = 0.1  # A new buffer costs more than that in page faults.
 
 
@@ -37,12 +39,16 @@ class ReadIntoBuffer(ReadRemote, frozen=True):
     destination: Destination | None = None
 
 
+def _create_limits() -> tuple[asyncio.Semaphore, asyncio.Semaphore]:
+    return asyncio.Semaphore(MAX_LARGE_READ_COUNT), asyncio.Semaphore(MAX_SMALL_READ_COUNT)
+
+
 class SharedReads:
     """The buffer and the reads of one executor."""
 
     def __init__(self) -> None:
         self._file: io.FileIO | None = None
-        self._limit = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
+        self._limits = _create_limits()
         self._running_tasks: set[asyncio.Task[ReadReply]] = set()
         self._task_by_offset: dict[int, asyncio.Task[ReadReply]] = {}
 
@@ -73,13 +79,14 @@ class SharedReads:
 
     def _drop_buffer(self) -> None:
         """Its running reads continue, since cancelling one ends its reader process."""
-        self._file, self._limit, self._task_by_offset = None, asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT), {}
+        self._file, self._limits, self._task_by_offset = None, _create_limits(), {}
 
     def _start_read(self, request: StartRead, read: Callable[[ReadRemote], Awaitable[object]]) -> None:
-        file, limit, tasks, offset = self._file, self._limit, self._task_by_offset, request.buffer_offset
+        file, tasks, offset = self._file, self._task_by_offset, request.buffer_offset
         is_excessive = max(len(self._running_tasks), len(self._task_by_offset)) >= 4 * MAX_READ_COUNT
         if file is None or is_excessive or not 0 <= offset < BUFFER_BYTES or len(request.extents) % 16:
             raise ProtocolError(f"the read at buffer_offset {offset} is invalid")
+        limit = self._limits[sum(memoryview(request.extents).cast("q")[1::2]) <= SMALL_READ_BYTES]
 
         async def read_extents() -> ReadReply:
             async with limit:
