@@ -56,3 +56,13 @@ def test_skim_tutorial_runs_as_written(tmp_path, run_command):
     assert kept_line == f"kept {sum((item == 2).sum() for item in counts)} of 320000"
     assert scored_line == expected_line
     assert events_line.count("'mass'") == 3
+
+
+def test_iteration_tutorial_runs_as_written(tmp_path, run_command):
+    run_command("sh", "-ec", "\n".join(list_code_blocks("sh", "iteration-tutorial.md")))
+    (tmp_path / "session.py").write_text("\n".join(list_code_blocks("python", "iteration-tutorial.md")))
+    output = run_command(sys.executable, "session.py")
+    assert "KeyError" in output and "complete True" in output
+    assert re.search(r"Lines\n.* score = np.sin\(score\)", output)
+    assert re.search(r"computed \d+ loaded [1-9]", output)
+    assert "reused 240000 of 320000" in output
