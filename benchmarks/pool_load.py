@@ -39,7 +39,6 @@ from livehist.worker.server import WorkerServer
 
 REPLACEMENT_INTERVAL_SECONDS = 10.0
 START_SECONDS = 3.0  # Of a real worker, from the start of its job.
-CHUNK_SECONDS = 1.0
 
 
 class SimulatedWorkers:
@@ -51,7 +50,7 @@ class SimulatedWorkers:
         self._token = read_token_file(arguments.directory / "token")
         self._ports = None if arguments.outbound_only else range(1)
         large_datasets = ("main",) if arguments.large_results else ()
-        self._settings = FleetSettings(0, 1, 1, 0, CHUNK_SECONDS, large_result_datasets=large_datasets)
+        self._settings = FleetSettings(0, 1, 1, 0, arguments.chunk_seconds, large_result_datasets=large_datasets)
 
     async def serve_commands(self, connection):
         """A number starts a worker after that delay. None stops the oldest."""
@@ -169,7 +168,7 @@ def measure_churn(cluster, pool, arguments):
     has_ended = threading.Event()
     names = write_files(arguments.directory / "data", arguments.workers * arguments.chunks_per_worker)
     pool.client.register_dataset("main", names, allow_duplicates=True)
-    chunk_seconds = CHUNK_SECONDS * (0.5 + pool.client.list_files("main")[0].fingerprint[-1] / 255)
+    chunk_seconds = arguments.chunk_seconds * (0.5 + pool.client.list_files("main")[0].fingerprint[-1] / 255)
     pool.start_workers(arguments.workers)
     pool.wait_for_workers(arguments.workers)
     with measure_usage(cluster):
@@ -194,6 +193,7 @@ def main():
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--waves", type=int, default=1)
     parser.add_argument("--chunks-per-worker", type=int, default=45)
+    parser.add_argument("--chunk-seconds", type=float, default=1.0)
     parser.add_argument("--replaced-fraction", type=float, default=0.1)
     parser.add_argument("--outbound-only", action="store_true")
     parser.add_argument("--large-results", action="store_true", help="Return 20 MB of histograms.")
