@@ -48,6 +48,7 @@ from livehist.worker.output_server import OutputRequest, OutputServer
 
 TICK_SECONDS = 0.1
 PREFETCH_TIMEOUT_SECONDS = 1.0  # The chunks then start, so that a stalled read becomes overdue.
+ROUND_GAP_SECONDS = 1.0  # Enough to send the last shard.
 ARTIFACT_CACHE_BYTES = 32 * 1024**2
 
 logger = logging.getLogger(__name__)
@@ -104,6 +105,7 @@ class WorkerServer:
         self._tasks = TaskSet()
         self._outputs = OutputServer(self._machine.outputs, name, network, self._tasks, self._execute_commands)
         self._run_tasks: dict[Run, asyncio.Task[RunResult]] = {}
+        self._shard_request_count, self._shard_served_at = 0, -math.inf
         self._unanswered_report: Report | None = None
         self._ticked_at, self._started_at, self._last_run_ended_at = 0.0, get_time(), -math.inf
         metrics.SLOTS.set(slot_count)
@@ -133,7 +135,8 @@ class WorkerServer:
         self._machine.release_chunks(abandons_runs)
         is_drained = self._machine.drain_chunks()
         self._execute_commands()
-        return is_drained
+        # An exit in the middle of a round would make all its workers repeat it.
+        return is_drained and not self._shard_request_count and get_time() > self._shard_served_at + ROUND_GAP_SECONDS
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
@@ -166,7 +169,11 @@ class WorkerServer:
 
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, OutputRequest):
-            return await self._outputs.handle_request(request.message)
+            self._shard_request_count += 1
+            try:
+                return await self._outputs.handle_request(request.message)
+            finally:
+                self._shard_request_count, self._shard_served_at = self._shard_request_count - 1, get_time()
         if isinstance(request.message, DrainNode):
             return Reply(DrainProgress(self._machine.drain_chunks()))
         return await self._file_service.handle_request(request)

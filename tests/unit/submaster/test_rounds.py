@@ -283,3 +283,12 @@ def test_workers_that_accept_no_connection_deliver_directly_and_make_epochs_rare
     assert site.packetizer.estimate_flush_seconds("job") > 50 * reachable_seconds
     site.order_flush(0.1, is_draining=True)
     assert (site.rounds, site.direct_names) == ([], set(NAMES))
+
+
+def test_leaving_worker_takes_no_part_in_a_round():
+    site = Site()
+    site.workers["a"].uplink.set_member(build_member("a", 0, roots=("a",)))
+    site.report_progress(NAMES, now=0.1)
+    site.order_flush(0.1, is_draining=True)
+    assert (site.list_members(), site.direct_names) == (["bcdef"], {"a"})
+    assert "a" not in site.rounds[0].workers
