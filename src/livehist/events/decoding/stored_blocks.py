@@ -28,6 +28,7 @@ from livehist.system.native_calls import call_address, get_function_address
 POSITION, PAYLOAD_SIZE, CONTENT_SIZE, DATA_SIZE, KEY_SIZE = range(5)
 
 _FRAME_HEADER_SIZE = 9
+_MAX_FRAME_BYTES = 0xFFFFFF
 _LZ4_CHECKSUM_SIZE = 8
 _ZSTD_BLOCK_BYTES = 128 << 10  # zstd can stop only between blocks, and then needs another copy.
 _ZSTD_RESET_SESSION = 1
@@ -133,7 +134,7 @@ def _decompress_frame(codecs: Any, header: int, size: int, output: int, content_
     if frame_size <= _LZ4_CHECKSUM_SIZE:
         return False
     sizes = _load_little_endian(header + 3)
-    if sizes & 0xFFFFFF != frame_size or sizes >> 24 & 0xFFFFFF != content_size:
+    if sizes & _MAX_FRAME_BYTES != frame_size or sizes >> 24 & _MAX_FRAME_BYTES != content_size:
         return False
     tag = load_big_endian(header) >> 16
     if tag == _ZSTD_TAG:
@@ -196,12 +197,12 @@ def _decompress_payloads(codecs: Any, buffer: Any, table: Any, output: Any, item
 
 @_compile(numba.types.UniTuple(int64, 2)(int64[:, ::1]))
 def _measure_output(table: Any) -> tuple[int, int]:
-    """Return the size of all data, and the capacity that holds each whole content at the position of its data."""
+    """Return the size of all data, and the capacity that holds each single frame at the position of its data."""
     size = capacity = 0
     for index in range(table.shape[1]):
-        capacity = max(capacity, size + table[CONTENT_SIZE, index])
+        capacity = max(capacity, size + min(table[CONTENT_SIZE, index], _MAX_FRAME_BYTES))
         size += table[DATA_SIZE, index]
-    return size, capacity
+    return size, max(size, capacity)
 
 
 class StoredBlocks(NamedTuple):
