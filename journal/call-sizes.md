@@ -10,7 +10,7 @@ seven of eight slots idle for 50 s, and a chunk that timed out was lost. The rig
 | --- | --- | --- |
 | Whole chunks | As in 0.1.0 | Cheapest if memory is unlimited. The first view waits for a whole file. |
 | By the file's bytes | The plan cuts at 128 or 256 MiB of all columns. Measured through `chunk_size`. | Good for wide analyses, but a three-column query makes 8 or 16 times the calls, and a slow analysis of narrow files gains nothing. |
-| In place | The executor runs the parts one after another, under the chunk's coverage bit. | Bounds memory, and changes nothing else. No view before a whole chunk, and no other slot can help. |
+| In place | The executor runs the parts one after another, under the chunk's coverage bit. Commit 2928d335. | Bounds memory, and changes nothing else. No view before a whole chunk, and no other slot can help. |
 | **Subchunks** | The worker replaces the chunk by halves with their own bits, which its parents adopt from its reports. | Chosen. |
 
 `python -m benchmarks.call_sizes --files 8`: four one-slot workers on four cores, eight files of 2 GB in the page cache. Each cell has the median seconds
@@ -65,6 +65,8 @@ On 12 one-core workers of 4 GiB, with subchunks of 256 MiB and the new read path
 
 A truncation can release a chunk that the executor has just begun to divide; the worker now ignores that division. A model in which any attempt could
 divide an unreadable chunk never ended, because subchunks start without failures. A real division needs a successful probe, and repeats at the same depth.
+Seed 5,001,024 found a real livelock: subchunks that crashed within one report interval were never listed to the leader, which ignored their failures and
+granted their chunk again. The leader now also adopts the subchunks that failures name.
 
 ## What remains
 

@@ -26,6 +26,10 @@ def test_seeds_pass_with_divisions(monkeypatch, seeds):
     assert counts["status complete"]
 
 
+def test_subchunks_that_fail_before_a_report_lists_them_are_given_up():
+    assert run_seed(5_001_024).error is None
+
+
 def test_checker_detects_a_leader_that_forgets_saved_subchunks(monkeypatch):
     monkeypatch.setattr(cluster_job, "select_subchunks", lambda chunks: chunks - chunks)
     assert any(run_seed(seed).rule in ("P1", "P2") for seed in divisions.DIVISION_SEEDS[:80])

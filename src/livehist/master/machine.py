@@ -253,6 +253,8 @@ class MasterMachine(Parent[ClusterJob]):
         elif events.failures and not job.estimator.estimate.is_measured:
             job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
         attempt_seconds = events.usage.slot_seconds / max(1, events.usage.chunk_count)
+        # Subchunks can fail before a report has listed them. Their chunk would then be granted again forever.
+        job.ledger.adopt_subchunks(BitMap(failure.chunk_index for failure in events.failures))
         for failure in events.failures:
             if failure.kind is FailureKind.USER:
                 self._end_query(EndQuery(job, Status.FAILED, failure.message))
