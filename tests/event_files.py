@@ -60,7 +60,7 @@ class RecordingSource:
 
     def __init__(self, source, transcodes=False):
         self.read_index, self.close = source.read_index, source.close
-        self.requests, self.start_read = [], None
+        self.requests, self.start_read, self.track_read = [], None, contextlib.nullcontext()
         self._source, self._transcodes = source, transcodes
 
     def read_ranges(self, ranges):

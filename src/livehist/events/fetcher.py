@@ -35,10 +35,10 @@ def _select_cache_reader(source: Source, index: FileIndex) -> ReadCachedBlocks |
 class _Batch:
     """The block ranges of one read. It is started at most once, and its buffer lasts until the last one is taken."""
 
-    def __init__(self, source: Source, block_ranges: list[BlockRange]) -> None:
+    def __init__(self, block_ranges: list[BlockRange]) -> None:
         self.next_batch: _Batch | None = None  # Until this one is needed.
         rows = np.frombuffer(b"".join([block_range.rows for block_range in block_ranges]), np.int64)
-        self._source, self._ranges = source, rows.reshape(-1, 3)[:, :2].copy()
+        self._ranges = rows.reshape(-1, 3)[:, :2].copy()
         self._is_started = False
         self._pending: PendingRead | None = None
         self._result: ReadResult | None = None
@@ -46,22 +46,23 @@ class _Batch:
     def is_within(self, file_size: int) -> bool:
         return bool(are_within_file(self._ranges, file_size))
 
-    def start_read(self, is_needed_now: bool = False) -> None:
+    def start_read(self, source: Source, is_needed_now: bool = False) -> None:
         if not self._is_started and len(self._ranges):
-            self._is_started, source = True, self._source
+            self._is_started = True
             if is_local(source):
                 self._pending = LocalRead(source, self._ranges, is_needed_now)
             elif source.start_read is not None:
                 self._pending = source.start_read(self._ranges)
 
-    def wait_for_result(self) -> ReadResult | None:
-        self.start_read(is_needed_now=True)
+    def wait_for_result(self, source: Source) -> ReadResult | None:
+        self.start_read(source, is_needed_now=True)
         if (next_batch := self.next_batch) is not None:
             self.next_batch = None
-            next_batch.start_read()
+            next_batch.start_read(source)
         if (pending := self._pending) is not None:
             self._pending = None
-            self._result = pending.wait_for_result()
+            with source.track_read:
+                self._result = pending.wait_for_result()
         return self._result
 
 
@@ -86,6 +87,13 @@ class BlockFetcher:
     @property
     def uses_cache(self) -> bool:
         return self._read_cached_blocks is not None
+
+    def adopt_source(self, source: Source) -> bool:
+        """Continue with the file's source in a later run. Return False if that is not to be read in the same way."""
+        if source is not self.source and (self.uses_cache or _select_cache_reader(source, self.index)):
+            return False
+        self.source = source
+        return True
 
     @contextlib.contextmanager
     def _measure_wait(self) -> Iterator[None]:
@@ -115,7 +123,7 @@ class BlockFetcher:
         if not is_guess:
             self.started_bytes += byte_count
             for batch in batches:
-                batch.start_read()
+                batch.start_read(self.source)
 
     def advance_prefetch(self) -> None:
         """The daemon prefetches later chunks at each request, so send an empty one if no blocks are predicted."""
@@ -188,10 +196,10 @@ class BlockFetcher:
         return batches
 
     def _create_batch(self, block_ranges: list[BlockRange]) -> _Batch:
-        batch = _Batch(self.source, block_ranges)
+        batch = _Batch(block_ranges)
         if not batch.is_within(self._file_size):  # Such blocks are embedded, external, or of a corrupt tree.
-            block_ranges = [item for item in block_ranges if _Batch(self.source, [item]).is_within(self._file_size)]
-            batch = _Batch(self.source, block_ranges)
+            block_ranges = [item for item in block_ranges if _Batch([item]).is_within(self._file_size)]
+            batch = _Batch(block_ranges)
         first_row = 0
         for block_range in block_ranges:
             self._batches[block_range] = batch, slice(first_row, first_row := first_row + block_range.block_count)
@@ -199,7 +207,7 @@ class BlockFetcher:
 
     def _take_blocks(self, block_range: BlockRange) -> StoredBlocks:
         if (item := self._batches.pop(block_range, None)) is not None:
-            start_time, result = time.perf_counter(), item[0].wait_for_result()
+            start_time, result = time.perf_counter(), item[0].wait_for_result(self.source)
             self.read_seconds += time.perf_counter() - start_time
             if result is not None:
                 self.bytes_read += block_range.byte_count

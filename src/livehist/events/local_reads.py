@@ -102,8 +102,7 @@ class LocalRead:
         # A child lacks the threads, and before Linux 5.9 a direct read can arrive only in the child's copy of a page.
         if self._fork_count != get_fork_count():
             return None
-        with self._track_read:
-            is_read = self._read_buffer() if self._future is None or self._future.cancel() else self._future.result()
+        is_read = self._read_buffer() if self._future is None or self._future.cancel() else self._future.result()
         return (self._buffer, self._positions) if is_read else None
 
     def _exceeds_page_cache(self, byte_count: int, is_reused: bool) -> bool:

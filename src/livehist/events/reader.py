@@ -3,7 +3,7 @@
 import itertools
 import time
 from collections import deque
-from collections.abc import Container, Hashable
+from collections.abc import Container, Hashable, Iterable
 
 import awkward as ak
 import numpy as np
@@ -34,6 +34,11 @@ def warm_up() -> None:
     ak.Array(ak.contents.ListOffsetArray(offsets, ak.contents.NumpyArray(np.zeros(1))))
 
 
+def _get_prefetch_key(file: FileRecord, start: int, stop: int) -> Hashable:
+    """A failure belongs to the replica that was read."""
+    return get_file_key(file), file.name, file.replicas[:1], start, stop
+
+
 def _is_kept(block_range: BlockRange, start: int, stop: int) -> bool:
     return block_range.stream.is_paged or is_shared(block_range.start, block_range.stop, start, stop)
 
@@ -45,7 +50,7 @@ class EventReader:
         self._cache = FileCache(requires_titles)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._guessed_names = frozenset[str]()
-        self._prefetches: dict[tuple[Hashable, int, int], BlockFetcher] = {}
+        self._prefetches: dict[Hashable, BlockFetcher] = {}
         self._last_plan: tuple[Hashable, int, Container[BlockRange]] = None, 0, ()  # With its file key and its stop.
 
     def predict_names(self) -> frozenset[str]:
@@ -57,8 +62,14 @@ class EventReader:
         elif not any(self._usage_history):
             self._usage_history.append(set(hints.names))
 
-    def finish_run(self) -> None:
-        self._prefetches.clear()
+    def retain_prefetches(self, ranges: Iterable[tuple[FileRecord, int, int]]) -> bool:
+        """Return whether there are prefetches, all for `ranges`, and otherwise drop them.
+
+        The chunks that were cut off a run often return as the next one.
+        """
+        if self._prefetches and self._prefetches.keys() - set(itertools.starmap(_get_prefetch_key, ranges)):
+            self._prefetches.clear()
+        return bool(self._prefetches)
 
     def open_chunk(
         self,
@@ -84,9 +95,9 @@ class EventReader:
             return JoinedColumns(file, start, stop, members, self._cache)
         if not 0 <= start <= stop <= file.entry_count:
             raise InvalidRequestError(f"[{start}, {stop}) is outside the {file.entry_count} entries of {file.name}")
-        fetcher = self._prefetches.pop((get_file_key(file), start, stop), None)
+        fetcher = self._prefetches.pop(_get_prefetch_key(file, start, stop), None)
         start_time = time.perf_counter()
-        if fetcher is None or fetcher.source is not source:
+        if fetcher is None or not fetcher.adopt_source(source):
             fetcher = BlockFetcher(source, self._cache.load_index(source, file), file.size)
         index = self._cache.add_titles(source, file, fetcher.index)
         if any(part.file.alignment is None for part in file.friends):
@@ -108,7 +119,7 @@ class EventReader:
         """
         if is_joined(file):
             return False
-        if (key := (get_file_key(file), start, stop)) not in self._prefetches:
+        if (key := _get_prefetch_key(file, start, stop)) not in self._prefetches:
             if source.read_cached_blocks and not is_local(source):
                 return False
             if (index := self._cache.find_index(source, file)) is None:

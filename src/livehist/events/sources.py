@@ -78,6 +78,10 @@ class Source(Protocol):
     read_cached_blocks: ReadCachedBlocks | None
     start_read: StartRangesRead | None
 
+    @property
+    def track_read(self) -> AbstractContextManager[None]:
+        """Entered while the caller waits for the storage."""
+
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         """Return the bytes of each (offset, size), or raise `ReadError`."""
 
@@ -123,7 +127,7 @@ class FileSource:
     read_cached_blocks: ReadCachedBlocks | None = None
     start_read: StartRangesRead | None = None
     has_cached_blocks = is_reused = transcodes_lzma = False  # See `ReadHints`.
-    track_read: AbstractContextManager[None] = nullcontext()  # Entered while the caller waits for the storage.
+    track_read: AbstractContextManager[None] = nullcontext()
 
     def __init__(
         self,

@@ -152,6 +152,7 @@ class Executor:
             if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunSpec):
                 self._execute_run(request, channel)
             else:
+                self._reader.retain_prefetches(())
                 self._read_channel.buffer.close()
                 gc.collect()
                 libc.malloc_trim(0)
@@ -167,6 +168,8 @@ class Executor:
         )
         self._sources = RunSources(spec, self._read_channel, self._status)
         self._reader.start_run(spec.hints)
+        if not self._reader.retain_prefetches((chunk.file, chunk.start, chunk.stop) for chunk in spec.chunks):
+            self._read_channel.buffer.abandon_reads()
         self._prefetched_position = 0
         for position, chunk in enumerate(spec.chunks):
             started_at = time.monotonic()
@@ -192,7 +195,6 @@ class Executor:
             else:
                 self._chunk_seconds = time.monotonic() - started_at
         self._collect_garbage()
-        self._reader.finish_run()
         self._sources.close()
         libraries = list_imported_libraries() - self._preloaded_libraries
         report = msgspec.structs.replace(report, column_names=self._reader.predict_names(), libraries=libraries)

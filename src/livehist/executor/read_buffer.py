@@ -54,7 +54,11 @@ class AbandonReads(Struct, frozen=True, array_like=True, tag=True):
     """Drop the reads that nobody has awaited. The `ReadReply` has an error unless all have ended within a moment."""
 
 
-BufferRequest = OpenBuffer | CloseBuffer | StartRead | AwaitRead | AbandonReads
+class ConfirmReads(Struct, frozen=True, array_like=True, tag=True):
+    """The `ReadReply` shows that the daemon has taken every earlier `StartRead` for one of the current run."""
+
+
+BufferRequest = OpenBuffer | CloseBuffer | StartRead | AwaitRead | AbandonReads | ConfirmReads
 
 
 class BufferChannel(Protocol):
@@ -62,7 +66,7 @@ class BufferChannel(Protocol):
 
     def send_request(self, request: CloseBuffer | StartRead) -> None: ...
 
-    def await_read(self, request: AwaitRead | AbandonReads) -> None:
+    def await_read(self, request: AwaitRead | AbandonReads | ConfirmReads) -> None:
         """Raise `ReadError` if the read has failed."""
 
 
@@ -131,7 +135,7 @@ class ReadBuffer:
             if (region := mapping.allocate_region(int(extents[:, 1].sum()))) is None:
                 return None
             self._channel.send_request(StartRead(position, friend_index, extents.tobytes(), region[0]))
-        return SharedRead(self, mapping, AwaitRead(region[0], friend_index), (region[1], positions), track_read)
+        return SharedRead(self, mapping, AwaitRead(region[0], friend_index), (region[1], positions))
 
     def wait_for_read(self, mapping: _Mapping, request: AwaitRead) -> bool:
         """Return False if the read has been abandoned."""
@@ -142,7 +146,12 @@ class ReadBuffer:
                 self._finish_read(mapping, request)
             return is_current
 
-    def finish_run(self) -> None:
+    def confirm_reads(self) -> None:
+        """Call this before a run's report, which could otherwise overtake a read and change what its position means."""
+        if self._mapping is not None and self._mapping.unfinished_offsets:
+            self._channel.await_read(ConfirmReads())
+
+    def abandon_reads(self) -> None:
         """A read that nobody needs may hang. Its buffer is then left to it."""
         if (mapping := self._mapping) is not None and mapping.unfinished_offsets:
             try:
@@ -172,8 +181,6 @@ class SharedRead:
     mapping: _Mapping
     request: AwaitRead
     result: ReadResult
-    track_read: AbstractContextManager[None]
 
     def wait_for_result(self) -> ReadResult | None:
-        with self.track_read:
-            return self.result if self.buffer.wait_for_read(self.mapping, self.request) else None
+        return self.result if self.buffer.wait_for_read(self.mapping, self.request) else None

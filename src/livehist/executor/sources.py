@@ -6,7 +6,7 @@ import socket
 import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from livehist.executor.read_buffer import (
     AwaitRead,
     BufferRequest,
     CloseBuffer,
+    ConfirmReads,
     OpenBuffer,
     ReadBuffer,
     StartRead,
@@ -91,7 +92,7 @@ class ReadChannel:
         with self._acquire_channel():
             self._channel.send(request)
 
-    def await_read(self, request: AwaitRead | AbandonReads) -> None:
+    def await_read(self, request: AwaitRead | AbandonReads | ConfirmReads) -> None:
         self._call_daemon(request)
 
     def call_daemon(self, request: FileRequest) -> list[Buffer]:
@@ -125,6 +126,7 @@ class MemorySource:
 
     read_cached_blocks: ReadCachedBlocks | None = None
     start_read: StartRangesRead | None = None
+    track_read = nullcontext()
 
     def __init__(self, content: Buffer, index: Buffer | None = None) -> None:
         self._content = memoryview(content)
@@ -148,14 +150,14 @@ class DaemonSource:
     ) -> None:
         self.position = position
         self._friend_index = friend_index
-        self.tracker = tracker
+        self.track_read = tracker
         self.read_cached_blocks: ReadCachedBlocks | None = self._read_blocks
         self.start_read: StartRangesRead | None = self._start_read
         self.on_refusal: Callable[[], None] = lambda: None  # The daemon caches no more first reads of this job.
         self._channel = channel
 
     def open_friend(self, friend_index: int) -> "DaemonSource":
-        return DaemonSource(self._channel, self.tracker, self.position, friend_index)
+        return DaemonSource(self._channel, self.track_read, self.position, friend_index)
 
     def read_ranges(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
         parts = [self._call_daemon(ReadRemote(self.position, ranges=group))[0] for group in split_ranges(ranges)]
@@ -175,13 +177,13 @@ class DaemonSource:
 
     def _start_read(self, ranges: NDArray[np.int64]) -> PendingRead | None:
         extents, positions, _ = merge_ranges(ranges, _MAX_GAP_BYTES)
-        return self._channel.buffer.start_read(self.position, self._friend_index, extents, positions, self.tracker)
+        return self._channel.buffer.start_read(self.position, self._friend_index, extents, positions, self.track_read)
 
     def set_cached(self, is_cached: bool) -> None:
         self.read_cached_blocks = self._read_blocks if is_cached else None
 
     def _call_daemon(self, request: ReadRemote) -> list[Buffer]:
-        with self.tracker:
+        with self.track_read:
             return self._channel.call_daemon(replace(request, friend_index=self._friend_index))
 
 
@@ -189,7 +191,7 @@ class _TrackedFileSource(FileSource):
     """A local file. The reader recognizes the base class, and reads its blocks without the daemon."""
 
     def __init__(self, location: FileLocation, file: FileRecord, daemon_source: DaemonSource) -> None:
-        self._daemon_source, self.track_read = daemon_source, daemon_source.tracker
+        self._daemon_source, self.track_read = daemon_source, daemon_source.track_read
         self.read_cached_blocks = daemon_source.read_cached_blocks
         with self.track_read:
             super().__init__(location.location, file.tree, location.index_directory, expected=file)
@@ -253,7 +255,7 @@ class RunSources:
     def close(self) -> None:
         while self._sources:
             self._sources.popitem()[1].close()
-        self._channel.buffer.finish_run()
+        self._channel.buffer.confirm_reads()
         with self._lock:
             self._status = SharedStatus()  # A read by a thread of the analysis must not affect the next run.
 
@@ -269,4 +271,4 @@ class RunSources:
 
     def _publish_position(self) -> None:
         source = self._selected_source
-        self._status.reading_position = source.position if source and source.tracker.read_count else -1
+        self._status.reading_position = source.position if source and source.track_read.read_count else -1

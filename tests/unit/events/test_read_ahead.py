@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import queue
 import threading
 
 import awkward as ak
@@ -136,6 +137,7 @@ class Daemon:
         self.server.handler = functools.partial(self.service.serve_read, spec, self.servers)
         with contextlib.closing(RunSources(spec, self.channel, SharedStatus())) as sources:
             yield sources.select_source
+        self.server.handler = None
         self.service.finish_run(spec, self.servers, frozenset(COLUMNS.fields), Usage(chunk_count=len(chunks)))
 
     def close(self):
@@ -193,7 +195,29 @@ def test_reads_that_a_run_abandons_do_not_affect_the_next(daemon):
             scan_file(select_source, file, reader)
             reader.open_chunk(select_source(2), file, 1000, 2000)
             reader.prefetch(select_source(0), file, 0, 300)
-            reader.finish_run()
+        assert not reader.retain_prefetches([(file, 300, 1000)])
+        daemon.channel.buffer.abandon_reads()
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_next_run_takes_over_the_reads_of_a_chunk_that_was_cut_off(daemon, monkeypatch, is_local):
+    @contextlib.contextmanager
+    def start_run():
+        local_source = open_source(str(daemon.directory / "a"), file, daemon.index_directory)
+        with daemon.start_run(file) as select_source, contextlib.closing(local_source):
+            yield (lambda _: local_source) if is_local else select_source
+
+    file, reader = daemon.add_file(), EventReader()
+    monkeypatch.setattr(local_reads, "_get_queue", lambda _: queue.SimpleQueue())  # Its file closes before it is read.
+    with start_run() as select_source:
+        check_columns(reader.open_chunk(select_source(1), file, 0, 1000))
+        reader.prefetch(select_source(2), file, 1000, 2000)
+    assert reader.retain_prefetches([(file, 1000, 2000), (file, 2000, 2500)])
+    with start_run() as select_source:
+        monkeypatch.delattr(fetcher.BlockFetcher, "_create_batches")
+        monkeypatch.delattr(fetcher.BlockFetcher, "read_ranges")
+        monkeypatch.setattr(fetcher.BlockFetcher, "predict_blocks", None)
+        check_columns(reader.open_chunk(select_source(2), file, 1000, 2000))
 
 
 def test_failed_read_ahead_fails_only_its_chunk(daemon):

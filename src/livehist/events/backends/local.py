@@ -76,7 +76,10 @@ class LocalFile:
     def open_descriptor(self, is_direct: bool) -> Iterator[int]:
         """Yield a descriptor that outlasts `close`. Raise `ReadError` at the end unless the file still has `stamp`."""
         try:
-            descriptor = _open_nonblocking(self._path, os.O_DIRECT) if is_direct else os.dup(self._file.fileno())
+            if is_direct or self._file.closed:
+                descriptor = _open_nonblocking(self._path, os.O_DIRECT * is_direct)
+            else:
+                descriptor = os.dup(self._file.fileno())
             try:
                 yield descriptor
                 stamp = _encode_stamp(os.fstat(descriptor))

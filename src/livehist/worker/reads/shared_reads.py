@@ -15,6 +15,7 @@ from livehist.executor.read_buffer import (
     AbandonReads,
     AwaitRead,
     BufferRequest,
+    ConfirmReads,
     OpenBuffer,
     StartRead,
 )
@@ -61,6 +62,8 @@ class SharedReads:
             if request.buffer_offset not in self._task_by_offset:
                 raise ProtocolError(f"no read has the buffer_offset {request.buffer_offset}")
             await channel.send(await self._task_by_offset.pop(request.buffer_offset))
+        elif isinstance(request, ConfirmReads):
+            await channel.send(ReadReply())
         elif isinstance(request, AbandonReads):
             tasks, self._task_by_offset = self._task_by_offset, {}
             is_running = bool(tasks) and (await asyncio.wait(tasks.values(), timeout=ABANDONMENT_TIMEOUT))[1]
