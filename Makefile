@@ -9,7 +9,7 @@ LOCK := requirements.lock
 RELEASES := 2.14-2026.5 2.15-2026.7 2.16-2026.9
 RELEASE_TESTS := -k 'awkward or coffea or nanoevents or lazy_events or event_reader or compiled_reading or adl_examples'
 
-.PHONY: demo test test-known-issues lint install lock demo-conda demo-lowest test-lowest test-releases
+.PHONY: demo test test-known-issues lint install lock demo-conda demo-lowest test-lowest test-releases test-root
 
 demo: $(INSTALLED)
 	$(VENV)/bin/livehist demo
@@ -37,6 +37,14 @@ demo-conda: $(INSTALLED)
 	rm -rf build/conda
 	$(CONDA) create --quiet --yes --prefix ./build/conda --channel conda-forge python=$(CONDA_PYTHON_VERSION)
 	$(call run_demo,build/conda,--constraints $(LOCK))
+
+# ROOT has its own Python, and needs its compiler on PATH.
+ROOT_PREFIX ?= $(CURDIR)/build/root
+test-root: $(INSTALLED)
+	[ -d $(ROOT_PREFIX) ] || $(CONDA) create --quiet --yes --prefix $(ROOT_PREFIX) --channel conda-forge root_base=6.40
+	$(UV) venv --quiet --clear --system-site-packages --python $(ROOT_PREFIX)/bin/python build/pyroot
+	$(UV) pip install --quiet --python build/pyroot --constraints $(LOCK) --editable . pytest-xdist pytest-timeout pytest-asyncio
+	PATH="$$PATH:$(ROOT_PREFIX)/bin" build/pyroot/bin/pytest tests/cluster/test_pyroot.py $(PYTEST_ARGS)
 
 demo-lowest: $(INSTALLED)
 	$(UV) venv --quiet --clear --python $(VENV)/bin/python build/lowest

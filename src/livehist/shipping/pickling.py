@@ -134,6 +134,12 @@ def _rebuild_cached_property(function: Callable[..., Any], name: str) -> Any:
     return cached_property
 
 
+def _rebuild_root_object(rebuild: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    """PyROOT's own function crashes unless an attribute lookup has completed the initialization of ROOT."""
+    _ = importlib.import_module("ROOT").TObject
+    return rebuild(*arguments)
+
+
 def _rebuild_archive(content: bytes, allows_pickles: bool) -> Any:
     return np.load(io.BytesIO(content), allow_pickle=allows_pickles)
 
@@ -342,6 +348,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             return _reduce_thread_local(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
+        elif hasattr(type(value), "__cpp_name__") and "ROOT" in sys.modules:
+            return _rebuild_root_object, value.__reduce__()[:2]
         elif _lacks_pickled_attributes(value):
             constructor, arguments, _, *items = value.__reduce__()
             return constructor, arguments, vars(value), *items

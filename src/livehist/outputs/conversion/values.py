@@ -296,6 +296,11 @@ def _find_converter(value_class: type) -> _Converter | None:
             f"{value_class.__module__}.{value_class.__name__} is a lazy dask collection, and has no contents yet; "
             "events are in memory here, so use hist.Hist and awkward instead of hist.dask and dask_awkward"
         )
+    if hasattr(value_class, "__cpp_name__"):
+        from livehist.outputs.conversion.root_histograms import is_root_result, unwrap_root_result
+
+        if is_root_result(value_class):
+            return lambda value, rank, depth: convert_value(unwrap_root_result(value, rank), rank, depth)
     if has_own_addition(value_class):
         return _convert_instance
     if name in _LIST_CLASS_NAMES:
