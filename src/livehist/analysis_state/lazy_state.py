@@ -68,7 +68,7 @@ def _list_accesses(outer_code: CodeType) -> _Accesses:
                 accesses.tested_names.update([name] if _TEST_PATTERN.match(following) else [])
             elif item.opname in ("STORE_ATTR", "STORE_GLOBAL"):
                 source = instructions[index - 1 - (item.opname == "STORE_ATTR")]  # The owner follows the value.
-                constant = source.argval if source.opname == "LOAD_CONST" else _MISSING
+                constant = source.argval if source.opname in ("LOAD_CONST", "LOAD_SMALL_INT") else _MISSING
                 accesses.constants[name] = constant if accesses.constants.get(name, constant) is constant else _MISSING
                 flag_names.update([name] if constant is True else [])
                 if is_increment := instructions[index - 1].opname == "SWAP":

@@ -21,6 +21,7 @@ def select_affixed_names(texts: list[str], names: Iterable[str]) -> set[str]:
     """Return those of `names` that have a prefix such as "cut_", or a suffix such as "_up", among `texts`."""
     prefixes = tuple(text for text in texts if text.endswith("_"))
     suffixes = tuple(text for text in texts if text.startswith("_"))
+    names = names if prefixes or suffixes else ()
     return {name for name in names if name.startswith(prefixes) or name.endswith(suffixes)}
 
 

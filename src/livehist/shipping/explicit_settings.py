@@ -92,11 +92,12 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
     names, read_names = set(), set()
     for index, item in enumerate(instructions):
         previous = instructions[index - 1]
-        if item.opname == "LOAD_GLOBAL" or (item.opname == "LOAD_ATTR" and previous.argval in ("self", "cls", 1)):
+        owner = previous.argval[-1] if previous.opname.count("_FAST") == 2 else previous.argval  # From Python 3.13 on.
+        if item.opname == "LOAD_GLOBAL" or (item.opname == "LOAD_ATTR" and owner in ("self", "cls", 1)):
             read_names.add(item.argval)  # The argument 1 is that of `COPY`, in an augmented assignment.
         elif item.opname in ("STORE_ATTR", "STORE_GLOBAL"):
             source = instructions[index - 2] if item.opname == "STORE_ATTR" else previous
-            if source.opname != "LOAD_CONST" or source.argval:
+            if source.opname not in ("LOAD_CONST", "LOAD_SMALL_INT") or source.argval:
                 names.add(("." if item.opname == "STORE_ATTR" else global_prefix) + item.argval)
     return {name for name in names if name.removeprefix(".") not in read_names}
 

@@ -76,7 +76,8 @@ def reduce_jitclass(jitclass: Any) -> tuple[Any, ...]:
     prototype = jitclass.__base__
     members = {name: item for base in reversed(prototype.__mro__[:-1]) for name, item in vars(base).items()}
     members = {name: item for name, item in members.items() if isinstance(item, FunctionType | property | staticmethod)}
-    members["__module__"] = prototype.__module__
+    required_names = {"__firstlineno__", "__module__", "__static_attributes__"}  # numba fails without them.
+    members |= {name: item for name, item in vars(prototype).items() if name in required_names}
     return _rebuild_jitclass, (prototype.__name__, members, list(jitclass.class_type.struct.items()))
 
 

@@ -135,6 +135,7 @@ def list_members(owner: Any) -> dict[str, Any]:
         for name, value in list(vars(owner).items())
         if isinstance(value, FunctionType) or not (name.startswith("__") and name.endswith("__"))
     }
+    members.pop("__annotate_func__", None)  # In Python 3.14, its closure has the whole class, with its caches.
     if isinstance(owner, FunctionType):
         members.pop("_clear_cache", None)  # A bound method of the cache of `singledispatch`.
         members |= {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}

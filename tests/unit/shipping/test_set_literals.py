@@ -2,6 +2,7 @@
 
 import importlib
 import py_compile
+import sys
 
 import msgspec
 import pytest
@@ -63,7 +64,12 @@ def test_literals_keep_their_order_if_each_chunk_imports_the_modules(project):
 
 @pytest.mark.parametrize(
     "is_imported",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the client has no order to send yet"))],
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=sys.version_info < (3, 14), reason="the client has no order")
+        ),
+    ],
 )
 def test_literals_of_a_module_that_only_a_function_imports_have_the_order_of_the_client(project, is_imported):
     project.write_file("cuts.py", create_source(f"lazy_{is_imported}"))
