@@ -35,6 +35,24 @@ A correct processor that seeds and stores numbers now has two extra short calls 
 **Other fixed costs of a coffea query.** `import livehist.coffea` takes 75 ms instead of 865, since only executors import the readers and their kernels. Applying the
 NanoAOD schema takes each executor 18 ms instead of 105.
 
+**Against coffea.** Each analysis ran from a new default process, alternately with coffea's futures executor on four processes, with a branch filter and memory-mapped files.
+Seconds are medians of three runs, at loads of 20 to 49. Dask was not run. Outputs were equal up to rounding, apart from 18 bins of `adl`'s Q6; `pocket`'s were not compared.
+
+| Analysis | First call: coffea, livehist | Ratio | After an edit: coffea, livehist | Ratio |
+| --- | --- | --- | --- | --- |
+| `adl` | 3.43, 2.00 | 1.7 | 2.14, 0.99 | 2.2 |
+| `agc` | 3.48, 1.15 | 3.0 | 2.38, 0.95 | 2.5 |
+| `agc-ml` | 8.08, 6.39 | 1.3 | 6.04, 6.35 | 0.95 |
+| `btv` | 4.11, 2.36 | 1.7 | 3.20, 1.76 | 1.8 |
+| `physlite` | 0.60, 0.71 | 0.85 | 0.47, 0.62 | 0.76 |
+| `pocket` | 6.69, 2.39 | 2.8 | 6.30, 2.08 | 3.0 |
+| `wr` | 9.66, 8.17 | 1.2 | 7.60, 5.95 | 1.3 |
+| Geometric mean | | 1.6 | | 1.6 |
+
+That misses the target of 2.5 after an edit, and `physlite` is slower in its first call. The worst runs were `physlite`'s edit, 1.30 against 0.44, and `wr`'s first call, 11.5 against 9.7.
+Over 90% of the slot time of `wr` and `agc-ml` is inside `process`, largely in correctionlib and xgboost. With one or two chunks per slot, each new executor also loads the models and
+corrections that coffea's warm processes keep. `physlite` is so short that 0.1 s to submit and 0.07 s of start-up per slot outweigh its faster reading.
+
 **What remains.** State that only an executor's first chunk touches, and the probed chunk does not, is not probed.
 
 **Tests.** tests/unit/executor/test_state_probes.py.
