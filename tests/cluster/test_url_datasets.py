@@ -183,3 +183,18 @@ def test_scan_outlasts_errors_for_one_file(cluster, server, monkeypatch):
     monkeypatch.setattr(server, "faults", [503] * 7)
     assert cluster.connect().register_dataset("flaky", f"{server.url}/flaky.root").event_count == len(VALUES)
     assert not server.faults
+
+
+@pytest.mark.parametrize("is_url", [False, True])
+def test_result_is_not_reused_after_an_unhashed_file_changes_between_its_samples(cluster, directory, server, is_url):
+    def sum_values(events):
+        return int(events.x.to_numpy().sum())
+
+    write_file(path := (server.directory if is_url else directory / "disk") / "reused.root", unused_count=6)
+    client, source = cluster.connect(), f"{server.url}/reused.root" if is_url else str(path)
+    for reused_event_count in (0, len(VALUES)):
+        view = client.submit(sum_values, source, reuse=True).result()
+        assert (view.outputs, view.info.reused_event_count) == (VALUES.sum(), reused_event_count)
+    invert_byte(path, END_BYTES + 2 * SAMPLE_BYTES)
+    expected = uproot.open(path)["Events"]["x"].array(library="np").sum()
+    assert client.submit(sum_values, source, reuse=True).result().outputs == expected != VALUES.sum()

@@ -56,6 +56,21 @@ def test_only_new_files_and_changed_data_sets_are_processed(client, root):
     assert "of b/6.root, which have changed" in list_notes(client, view)
 
 
+def test_each_added_file_is_the_only_one_processed(client, root):
+    """Whatever the plan derives from all files, such as the chunk that is probed, must not prevent reuse."""
+    for index in range(12):
+        write_events(root / f"growing/{20 - index}.root", seed=index, event_count=100 + index)
+        view = client.submit(analyses.fill_histogram, {"growing": "growing/*.root"}, reuse=True).result()
+        assert count_new_events(view) == 100 + index
+
+
+def test_added_file_that_changes_the_joined_calls_equals_a_full_run(client, root):
+    for name in "acb":
+        write_events(root / f"joined/{name}.root", seed=ord(name), event_count=10)
+        view = client.submit(lambda events: [len(events)], "joined/*.root", join_files=True, reuse=True).result()
+    assert view.outputs == [30]
+
+
 def test_rest_of_a_stopped_query_is_processed(client):
     stopped = client.submit(analyses.spend_time, "dy", chunk_size=100)
     next(stopped.iter_views())

@@ -16,7 +16,7 @@ from livehist.outputs.nodes.ranks import RankMap
 
 MAX_MATCHED_CHUNK_COUNT = 500_000  # Each takes 10 microseconds of the leader. Equal plans need no matching.
 # A field that is not named here is part of the identity.
-_POSITION_FIELDS = {"index", "rank", "file", "has_moments", "has_failed_slowly"}
+_POSITION_FIELDS = {"index", "rank", "file", "has_moments", "has_failed_slowly", "is_probed"}
 _LOCATION_FIELDS = {"replicas", "revisions", "index_digest", "stamp", "cluster_boundaries", "friends"}
 _get_chunk_fields = attrgetter(*(name for name in Chunk.__struct_fields__ if name not in _POSITION_FIELDS))
 _get_file_fields = attrgetter(*(name for name in FileRecord.__struct_fields__ if name not in _LOCATION_FIELDS))
