@@ -140,6 +140,9 @@ class Listener:
             self._tasks.add(task)
 
     def _accept_stream(self, stream: Stream) -> None:
+        if self._socket.fileno() < 0:  # `close` has already cancelled the sessions.
+            stream.close()
+            return
         self._unauthenticated_streams[stream] = None
         if len(self._unauthenticated_streams) > MAX_UNAUTHENTICATED_CONNECTIONS:
             oldest_stream = next(iter(self._unauthenticated_streams))

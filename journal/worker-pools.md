@@ -1,0 +1,76 @@
+# Workers from batch systems
+
+**Problem.** Under a real Slurm, a job on an unknown host could not join, a firewalled worker ran nothing and said nothing, a one-core job
+offered three slots, and every departed job stayed "lost" in the metadata.
+
+## Who signs
+
+| Option | Verdict |
+| --- | --- |
+| An intermediate under the cluster's authority | Impossible for existing clusters: that authority has a path length of 0, and its key is on no node. |
+| A signed ticket inside `Hello`, without X.509 | A peer that receives it can replay it, and Python's `ssl` exports no TLS 1.3 channel binding to prevent that. |
+| **A second authority that the leader creates** | No node's files change. Nodes learn it at run time, and masters never trust it, so all their calls are closed to pool workers by default. |
+
+A name that ends in the digest of the worker's key makes renewal stateless. The leader writes nothing per worker, so there is nothing to expire.
+A revocation list of certificates was not needed: every frame is checked against the list of valid pools.
+One trap: a node whose `ca.pem` has a revocation list demands one from the pool authority too, so that publishes an empty list.
+
+1,000 joins took 29 to 32 s while one process simulated all workers, and 16 to 23 s with two. After 10,000, the store had its 9 records, and the sub-master had stayed at 170 MiB.
+
+## Outbound connections
+
+Multiplexing calls over the report connection would have put directives behind bulk bytes, and needed a second framing. Instead the worker opens one more
+connection on request, and both sides use their ordinary code on it. Relaying between workers through the sub-master was rejected without a trial: a merging round would pass
+twice the bytes through it that direct delivery does.
+
+## Results of 20 MB when no worker is reachable
+
+The sub-master must receive every worker's partial, once per epoch. The epoch rule compared only the workers' time, so the epochs' rate did not fall as a site grew.
+The sub-master's time now counts once per slot. `python -m benchmarks.pool_load churn DIRECTORY --workers 100 --processes 12 --chunks-per-worker 24 --large-results --outbound-only`,
+on 16 cores of a machine that ran a second such benchmark on its other 16; three alternating runs:
+
+| | Time / ideal | Sub-master CPU s | Its memory, GB | Longest gap between views, s |
+| --- | --- | --- | --- | --- |
+| ebf4e592 | over 60 s with the start; 1.30; over 60 s | 66 | 3.9 | 12.9 |
+| def6260f | 1.38, 1.32, 1.27 | 24, 23, 22 | 1.1, 1.2, 1.5 | 7.8, 8.3, 8.0 |
+
+Other changes lie between these commits. At 30 workers, the rule by itself changed nothing (1.10 and 1.11; 13 and 12 CPU s). The ideal is 31 s, so the
+final flush of 2 GB is most of the excess, and it cannot be avoided without connections among workers. The targets of 1.15 and 5 s are missed here.
+
+## Churn with merging rounds
+
+With 80 reachable workers on 3 cores, drains ran into their timeout of 25 s, and the query took 1.81 times the ideal. A leaving worker was frozen into one round after
+another, and aborted those in which it was a reducer by its exit. It now joins no round, and finishes its requests: no timeout, and 1.57 (one run each).
+The rest is not churn. The simulated workers share their cores and threads, so their splits outlast the rounds' timeouts: 60 workers without any churn took 1.56, and
+100 on 16 cores did not finish in 60 s. With 40 workers, it was 1.26 without churn and 1.18 with it. This case needs a core per worker to be measured.
+
+## From the start of a job to its first chunk
+
+`python -m benchmarks.worker_start`, one slot, three alternating runs on an idle machine:
+
+| | One core, s | Three cores, s | MiB |
+| --- | --- | --- | --- |
+| dbda4569 | 4.9, 4.1, 3.3 | 4.1, 3.6, 3.7 | 344 to 389 |
+| 45c595a2 | 3.7, 3.7, 3.3 | 2.8, 2.9, 2.9 | 335 to 371 |
+
+The template now starts before the daemon's imports, which overlaps 0.9 s where there is a second core. The scanner starts on demand (0.6 CPU s, 48 MiB), and the collector is off during
+imports. These were timed only together. **The targets of 1.5 s and 300 MiB are missed.** What remains, in CPU seconds:
+
+| Part | Seconds |
+| --- | --- |
+| Template: numpy, numba and awkward | 0.56 |
+| Template: loading the first cached numba kernel, which imports all of numba's registries, `scipy.linalg` and vector's extension | 0.67 |
+| Template: livehist, uproot and hist | 0.45 |
+| Template: the sample run, a full collection and huge pages | 0.6 |
+| Daemon; reader's fork server | 0.9; 0.3 |
+
+Reaching 1.5 s on several cores needs both the second row, by loading those kernels as object code as the output kernels are, and the fourth, by deferring it
+until the template is idle. On one core, the daemon would also have to share the template's imports.
+
+Two faults cost far more than all of this, 8 s or more per job. numba's cache in a read-only installation was ignored unless the home directory was writable, and the output kernels
+were cached for one CPU model. `livehist precompile` now also stores portable ones. As `nobody` without a home, under Slurm, a worker attached 2.9 s after `sbatch`.
+
+## Scaling
+
+Parsl's providers submit and cancel; dask-jobqueue would have required `distributed`. The policy is one division: queued slot time over `--target-seconds`. It ignores
+where the data is, so idle workers at another site count fully. Slurm signals every process of a job, so templates, executors and readers must survive SIGTERM.
