@@ -4,7 +4,7 @@ Each known wrong result or side effect of shipped code got a fix, or a reason wh
 
 | Difference | Outcome |
 | --- | --- |
-| Toys had equal numbers if the script seeded in a method or through an alias. | Fixed by removing a rule. livehist guessed whether a generator's state came from entropy, by inverting the Mersenne Twister. A script that may call `seed` now always selects its streams by that state, so `seed()` gives other numbers in each run, as in plain Python. |
+| Toys had equal numbers if the script seeded in a method or through an alias. | Fixed by removing the rule that examined the arguments of `seed`. A script that may call it, also in a method, selects its streams by the generator's state, unless that is fresh entropy. A `seed()` and a draw now give other numbers in each run, as in plain Python. Dropping the exception too made scripts irreproducible that only call `seed()`. |
 | `getattr` shipped every changed variable, tokens included. | [Fixed](bugs/bug-getattr_ships_module_token.md). |
 | A command at a module's top level deleted files again in the client's second import. | Fixed where the kernel has Landlock, which denies removal and truncation. Appending remains: denying all writes would refuse imports that log or fill a compiler's cache. |
 | Sets on a cluster without `ptrace` | Fixed for clients [with the seed 0](client-hash-seed.md), which most now are. |

@@ -9,7 +9,6 @@ as `options.seed()` was enough.
 
 **Fix.** The state of an integer seed counts in that case too, as it did before. Only a call whose result is discarded may use entropy.
 
-**What remains.** Beside a `seed()`, an alias still has no effect on `random`, or after a draw. Calls are matched by name, and counting every
-state would make a script that only calls `seed()` irreproducible. Call `seed` by its own name. An expected failure shows it.
+That still missed `random`, and a draw after the seed. [Every state but fresh entropy](../remaining-shipping-differences.md) now counts.
 
 **Test.** `test_later_call_of_seed_without_an_argument_leaves_toys_distinct` in tests/unit/test_script_state.py.

@@ -115,7 +115,9 @@ def test_seed_of_a_global_generator_selects_the_streams(project, statement):
     assert len({*first, *second}) == 8
 
 
-@pytest.mark.parametrize("statement", ["random.Random(1).seed(2)", "numpy.random.RandomState(1).seed(2)"])
+@pytest.mark.parametrize(
+    "statement", ["random.Random(1).seed(2)", "random.seed(1); random.seed(); numpy.random.seed()"]
+)
 def test_streams_do_not_depend_on_generators_that_the_script_does_not_seed(project, statement):
     source = f"""
         import numpy, random
@@ -162,18 +164,20 @@ def test_any_seed_counts_beside_a_call_without_an_argument(project, statement):
     assert (first, len({*first, *second})) == (third, 4)
 
 
-@pytest.mark.parametrize(
-    "statements",
-    [
-        ["def main(): random.seed(); numpy.random.seed(); random.random(), numpy.random.random(700)", "main()"],
-        ["numpy.random.seed(1), random.seed(1)", "numpy.random.seed(); random.seed()"],
-    ],
-)
-def test_entropy_of_the_script_selects_streams_that_its_queries_share(project, statements):
-    source = "process = lambda _: [numpy.random.random(), random.random()]\nresult = [run_query(process)]\n"
-    source += "random.random(), numpy.random.random(700)\nresult.append(run_query(process))"
-    first, second = (run_script(project, "\n".join(["import numpy, random", *statements, source])) for _ in range(2))
-    assert first[0] == first[1] != second[0] == second[1]
+@pytest.mark.parametrize("has_drawn", [False, True])
+def test_entropy_of_the_script_selects_the_streams_only_after_a_draw(project, has_drawn):
+    source = f"""
+        import numpy, random
+        numpy.random.seed(1), random.seed(1)
+        numpy.random.seed(); random.seed()
+        if {has_drawn}: random.random(), numpy.random.random(700)
+        process = lambda _: [numpy.random.random(), random.random()]
+        result = [run_query(process)]
+        random.random(), numpy.random.random(700)
+        result.append(run_query(process))
+    """
+    first, second = (run_script(project, source) for _ in range(2))
+    assert (first[0], second[0], first != second) == (first[1], second[1], has_drawn)
 
 
 def test_alias_of_seed_counts_after_a_draw_beside_a_call_without_an_argument(project):
