@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from livehist.model.job_reports import Backlog
 from livehist.scheduling import constants
 
 
@@ -30,6 +31,8 @@ class Candidate:
     slowdown: float = 1.0
     planned: BitMap = field(default_factory=BitMap)
     started: BitMap = field(default_factory=BitMap)
+    stalled: BitMap = field(default_factory=BitMap)  # The started chunks that make no progress.
+    is_overdue: bool = False  # All started chunks are.
     slot_seconds: float = 0.0
     finish_seconds: float = 0.0
 
@@ -40,6 +43,14 @@ class Candidate:
     @property
     def is_slow(self) -> bool:
         return self.slowdown > constants.SLOWDOWN_FACTOR
+
+    @property
+    def is_impaired(self) -> bool:
+        return self.is_overdue or self.is_slow or not self.is_responsive
+
+    def record_backlog(self, backlog: Backlog) -> None:
+        self.is_overdue = bool(self.started) and self.started.issubset(backlog.overdue)
+        self.stalled = (backlog.stalled or BitMap()) if self.is_responsive else self.started
 
     def add_slot_seconds(self, seconds: float) -> None:
         self.slot_seconds = max(0.0, self.slot_seconds + seconds)

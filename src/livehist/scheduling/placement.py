@@ -17,6 +17,7 @@ from pyroaring import BitMap
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.chunk_table import MAX_EXAMINED_CHUNKS
+from livehist.scheduling.duplicates import iter_duplicates
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.replicas import ReplicaBalancer
 
@@ -35,7 +36,6 @@ class Placement:
         self.step_count = 0  # Attempts to move chunks.
         self._job = job
         self._hosted, self._has_balanced_replicas = BitMap(), False  # See `ReplicaBalancer`.
-        self._local_only = BitMap()  # The overdue chunks that are duplicated only at another replica.
         self._candidates = candidates
         self._targets = [candidate for candidate in candidates if candidate.is_responsive]
         self._move_seconds = constants.SITE_MOVE_SECONDS if is_cross_site else constants.WORKER_MOVE_SECONDS
@@ -47,6 +47,7 @@ class Placement:
             candidate.slowdown = job.estimator.estimate_slowdown(candidate.name)
             if candidate.name in self._queued:
                 candidate.started = job.compute_unfinished(candidate.name) - self._queued[candidate.name]
+                candidate.record_backlog(job.get_backlog(candidate.name))
         self._seconds_per_weight = estimate.seconds_per_weight
         self._link_seconds_per_weight = self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
         chunks_per_weight = len(self._unstarted) / max(1.0, job.table.sum_weights(self._unstarted))
@@ -81,40 +82,9 @@ class Placement:
         job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
 
     def iter_duplicates(self, overdue: BitMap, allows_busy: bool) -> Iterator[tuple[str, BitMap]]:
-        """Divide `overdue` among the candidates that would start them at once. The first claim wins.
-
-        With `allows_busy`, a candidate may first have to serve other jobs, and a slow one gets the chunks that no
-        healthy one can ever take. An idle candidate has no run that could show its recovery.
-        """
-        job = self._job
-        if self._is_serving_costlier:
-            self._local_only = overdue.difference(BitMap(), *map(self._select_stalled_chunks, self._candidates))
-        targets = [item for item in self._targets if allows_busy or (not item.is_slow and item.contention < 1)]
-        healthy_targets = [item for item in targets if not self._is_impaired(item)]
-        for target in sorted(targets, key=lambda item: (not item.local.intersect(overdue), item.finish_seconds)):
-            chunks = self._select_duplicable_chunks(target, overdue)
-            for other in healthy_targets if target.is_slow else ():
-                chunks -= self._select_duplicable_chunks(other, chunks)
-            busy_count = len(job.compute_unfinished(target.name)) + len(job.compute_assignable(target.name))
-            if chunks and (idle_count := target.slot_count - busy_count) > 0:
-                weight = idle_count * constants.RUN_SECONDS / self._seconds_per_weight
-                indexes = job.table.sort_by_weight(chunks & target.local or chunks)
-                chunks = BitMap(job.table.take_prefix(indexes, weight, idle_count))
-                overdue = overdue - chunks
-                yield target.name, chunks
-
-    def _select_duplicable_chunks(self, target: Candidate, chunks: BitMap) -> BitMap:
-        holder = self._job.ledger.holders.get(target.name)
-        return (
-            (chunks if holder is None else chunks - holder.held) - target.excluded - (self._local_only - target.local)
-        )
-
-    def _select_stalled_chunks(self, candidate: Candidate) -> BitMap:
-        return (
-            (self._job.get_backlog(candidate.name).stalled or BitMap())
-            if candidate.is_responsive
-            else candidate.started
-        )
+        local_only = overdue if self._is_serving_costlier else BitMap()
+        local_only = local_only.difference(BitMap(), *(item.stalled for item in self._candidates))
+        return iter_duplicates(self._job, self._targets, overdue, local_only, self._seconds_per_weight, allows_busy)
 
     def _estimate_from_started_chunks(self) -> float:
         """Before any chunk has finished, the time for which the first ones have run is the only evidence."""
@@ -207,7 +177,7 @@ class Placement:
         if not sources or not self._targets or len(self._candidates) == 1:
             return
         idle_targets = [item for item in self._targets if item.load < 1] if self._job.is_concentrated else self._targets
-        if not idle_targets and not (sources := list(filter(self._is_impaired, sources))):
+        if not idle_targets and not (sources := [item for item in sources if item.is_impaired]):
             return
         speeds = [self._compute_speed(item) for item in self._candidates]
         level = statistics.fmean(map(_get_finish_seconds, self._candidates), speeds)
@@ -216,7 +186,7 @@ class Placement:
         while sources and self.step_count < max_step_count:
             self.step_count += 1
             source = max(sources, key=_get_finish_seconds)
-            targets = self._targets if self._is_impaired(source) else idle_targets
+            targets = self._targets if source.is_impaired else idle_targets
             earliest = min(targets, key=self._rank_target)
             if source.finish_seconds < self._add_tolerance(earliest.finish_seconds):
                 return
@@ -231,14 +201,12 @@ class Placement:
             options = (item for item in targets if item is not source and get_chunks(item).intersect(source.planned))
             if target := min(options, key=self._rank_target, default=None):
                 yield target, source.planned & get_chunks(target)
-        if earliest is not source and (self._is_impaired(source) or (self._is_cpu_bound and earliest.contention < 1)):
+        if earliest is not source and (source.is_impaired or (self._is_cpu_bound and earliest.contention < 1)):
             yield earliest, source.planned
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
-        if self._hosted and not self._is_impaired(
-            source
-        ):  # A site's total says little about the worker that would get them.
+        if self._hosted and not source.is_impaired:  # A site's total says little about its workers.
             hosted = self._hosted & source.local
             chunks = chunks - (hosted & target.local if self._has_balanced_replicas else hosted)
         if not (chunks := chunks - target.excluded):
@@ -282,19 +250,15 @@ class Placement:
         self._add_chunks(target, moved)
         return bool(moved)
 
-    def _is_impaired(self, source: Candidate) -> bool:
-        is_stalled = bool(source.started) and source.started.issubset(self._job.get_backlog(source.name).overdue)
-        return is_stalled or source.is_slow or not source.is_responsive
-
     def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
-        if self._is_serving_costlier and source.is_responsive and not self._select_stalled_chunks(source):
+        if self._is_serving_costlier and source.is_responsive and not source.stalled:
             return 0
-        if self._is_impaired(source):
+        if source.is_impaired:
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             reader_count = 1 if self._is_serving_costlier else constants.MAX_READERS_PER_STALLED_SLOT
-            if self._is_cpu_bound and not self._select_stalled_chunks(source):  # Its readers mostly compute.
+            if self._is_cpu_bound and not source.stalled:  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
             return max(0, reader_count * source.slot_count - len(served))
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
