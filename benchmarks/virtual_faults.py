@@ -15,6 +15,8 @@ from benchmarks.virtual_cluster import QUERY_TIMEOUT_SECONDS, Workload, simulate
 
 OUTAGE_SECONDS = 6.0  # Before the submission. It is long enough for workers to attach to another site.
 PAUSE_DELAY_SECONDS = 8.0  # After the submission, near the end of the query.
+BUSY_SOURCE_SECONDS = 8.0
+SHORT_SCAN = Workload(file_count=2000, chunk_seconds=0.02, bytes_per_chunk=200_000, disk_skew=0.5)
 LARGE_RESULT = Workload(
     workers_per_site=4,
     file_count=1200,
@@ -80,6 +82,12 @@ async def pause_worker(world, cluster):
     world.loop.call_later(PAUSE_DELAY_SECONDS, world.list_hosts("worker")[-1].process.pause)
 
 
+async def occupy_file_service(world, cluster):
+    """Other queries keep the file service of the fullest disk busy for the first seconds."""
+    host = world.list_hosts("worker")[0]
+    world.scenario.occupy_resource(("file service", host.name), host.process.time(), BUSY_SOURCE_SECONDS)
+
+
 async def restart_nodes(worker_stride, delay_seconds, world, cluster):
     """Kill a sub-master and a tenth of the workers. They start again `delay_seconds` after the submission."""
     workers = world.list_hosts("worker")
@@ -92,6 +100,8 @@ async def restart_nodes(worker_stride, delay_seconds, world, cluster):
 
 CASES = {
     **{name: (workload, None) for name, workload in WORKLOADS.items()},
+    "short-scan": (SHORT_SCAN, None),
+    "short-scan-busy-source": (SHORT_SCAN, occupy_file_service),
     "large-result-paused-worker": (LARGE_RESULT, pause_worker),
     "large-result": (LARGE_RESULT, None),
     "large-result-slow-link": (LARGE_RESULT, throttle_link),

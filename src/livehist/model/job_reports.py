@@ -9,6 +9,7 @@ class Backlog(Struct, array_like=True):
 
     `queued` chunks are unstarted. The others need about `started_seconds` more slot time.
     `stalled` are the `overdue` chunks whose executor has stopped computing, although it waits for no other node.
+    `waiting` chunks have waited for another node's bytes for longer than that node would need to process them.
     `startup_error` is set for a while after the site's workers have failed to start the job. See `StartupFailures`.
     """
 
@@ -19,6 +20,7 @@ class Backlog(Struct, array_like=True):
     slow_roots: list[str] = []
     unconfirmed_claims: BitMap | None = None  # Finished chunks that wait for `JobDirective.claimed`.
     stalled: BitMap | None = None
+    waiting: BitMap | None = None
 
 
 class JobReport(Struct, array_like=True):

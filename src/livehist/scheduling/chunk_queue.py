@@ -85,11 +85,17 @@ class Run:
     def estimate_seconds(self) -> float:
         return self.cost * self.queue.estimator.estimate.seconds_per_weight
 
-    def estimate_remaining_seconds(self) -> float:
+    def estimate_remaining_seconds(self, now: float) -> float:
         """Chunk times have a heavy tail: the longer a run has exceeded its estimate, the more time it still needs."""
         seconds = self.estimate_seconds()
-        factor = constants.SLOWDOWN_FACTOR if is_slow(self.active_seconds, seconds) else 1.0
-        return factor * abs(seconds - self.active_seconds)
+        elapsed_seconds = now - self.started_at if self.is_waiting(now) else self.active_seconds
+        return (constants.SLOWDOWN_FACTOR if is_slow(elapsed_seconds, seconds) else 1.0) * abs(
+            seconds - elapsed_seconds
+        )
+
+    def is_waiting(self, now: float) -> bool:
+        """Return whether its source would have been much faster. Suspended time counts too."""
+        return self.is_stalled and is_slow(now - self.started_at, self.estimate_seconds())
 
     def is_overdue(self, now: float) -> bool:
         """Return whether a healthy worker would be much faster. A duplicate would need the same CPU time."""
@@ -250,8 +256,9 @@ class ChunkQueue:
         return Backlog(
             queued=self.queued.copy(),
             overdue=BitMap().union(*(run.indexes for run in overdue_runs)),
+            waiting=BitMap().union(*(run.indexes for run in self.runs if run.is_waiting(now))) or None,
             stalled=BitMap().union(*(run.indexes for run in overdue_runs if run.has_stopped_computing)) or None,
-            started_seconds=delay_seconds + sum(run.estimate_remaining_seconds() for run in self.runs),
+            started_seconds=delay_seconds + sum(run.estimate_remaining_seconds(now) for run in self.runs),
         )
 
     def _select_packet(self, slot_count: int) -> Packet:

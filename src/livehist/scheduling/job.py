@@ -68,6 +68,11 @@ class PlannedJob:
         holder = self.ledger.holders.get(child)
         return _EMPTY_BACKLOG if holder is None else holder.reported.backlog or _EMPTY_BACKLOG
 
+    def compute_waiting(self) -> BitMap:
+        """Return the unfinished chunks whose readers wait too long for their source. See `Backlog.waiting`."""
+        waiting = BitMap().union(*filter(None, (self.get_backlog(name).waiting for name in self.ledger.holders)))
+        return waiting and (waiting & self.ledger.owned) - self.ledger.claimed - self.ledger.received
+
     def compute_unfinished(self, child: str) -> BitMap:
         holder = self.ledger.holders.get(child)
         return BitMap() if holder is None else (holder.held - holder.reported.finished) & self.ledger.owned

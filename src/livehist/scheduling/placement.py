@@ -34,6 +34,7 @@ class Placement:
 
     def __init__(self, job: PlannedJob, candidates: Sequence[Candidate], readable: BitMap, is_cross_site: bool) -> None:
         self.step_count = 0  # Attempts to move chunks.
+        self.waiting = job.compute_waiting()
         self._job = job
         self._hosted, self._has_balanced_replicas = BitMap(), False  # See `ReplicaBalancer`.
         self._candidates = candidates
@@ -85,6 +86,9 @@ class Placement:
         local_only = overdue if self._is_serving_costlier else BitMap()
         local_only = local_only.difference(BitMap(), *(item.stalled for item in self._candidates))
         return iter_duplicates(self._job, self._targets, overdue, local_only, self._seconds_per_weight, allows_busy)
+
+    def iter_local_duplicates(self, chunks: BitMap) -> Iterator[tuple[str, BitMap]]:
+        return iter_duplicates(self._job, self._targets, chunks, chunks, self._seconds_per_weight, allows_busy=False)
 
     def _estimate_from_started_chunks(self) -> float:
         """Before any chunk has finished, the time for which the first ones have run is the only evidence."""
@@ -253,6 +257,8 @@ class Placement:
     def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
+        if self.waiting.intersect(source.local) and not source.is_impaired:
+            return 0
         if self._is_serving_costlier and source.is_responsive and not source.stalled:
             return 0
         if source.is_impaired:

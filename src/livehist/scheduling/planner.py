@@ -125,14 +125,21 @@ class Planner(Generic[J]):
         self._due_times[job] = now + min(
             constants.MAX_PLAN_INTERVAL_SECONDS * max(1.0, len(candidates) / CHILDREN_PER_INTERVAL),
             max(finish_times, default=math.inf) / constants.PLANS_PER_FINISH_TIME,
+            constants.WORKER_MOVE_SECONDS if placement.waiting and job.is_short else math.inf,
         )
         overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
         if not overdue:
             self._overdue_times.pop(job, None)
-            return Stragglers(overdue, [])
+            return Stragglers(overdue, self._duplicate_waiting_chunks(job, placement, readable))
         allows_busy = now - self._overdue_times.setdefault(job, now) > constants.STALL_TIMEOUT_SECONDS
         replicable &= readable
-        return Stragglers(overdue, list(placement.iter_duplicates(replicable, allows_busy)) if replicable else [])
+        duplicates = list(placement.iter_duplicates(replicable, allows_busy)) if replicable else []
+        return Stragglers(overdue, duplicates or self._duplicate_waiting_chunks(job, placement, readable - overdue))
+
+    def _duplicate_waiting_chunks(self, job: J, placement: Placement, readable: BitMap) -> list[tuple[str, BitMap]]:
+        """A worker that has run out of chunks takes back those that its readers still wait for."""
+        waiting = (placement.waiting & readable) - job.ledger.duplicated
+        return list(placement.iter_local_duplicates(waiting)) if waiting and job.spec.options.speculation else []
 
     def _compute_urgency_factor(self, job: J) -> float:
         return 1.0 if job in self._waiting_jobs else min(max(1.0, math.sqrt(job.priority)), MAX_URGENCY_FACTOR)

@@ -180,6 +180,8 @@ class Packetizer(OutputCollector):
         self._packets.update_queue(job, child.name)
         if len(job.ledger.pending) > pending_count:
             self._requeued_jobs.append(job)
+        if job.get_backlog(child.name).waiting and job.is_short:
+            self._planner.request_plan(job, now)
         if not job.get_backlog(child.name).overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
 
