@@ -217,7 +217,7 @@ class Placement:
             return False
         job, is_local = self._job, chunks.issubset(target.local)
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
-        if job.miss_seconds_per_weight and not self._is_impaired(source):
+        if job.miss_seconds_per_weight and not source.is_impaired:
             target_rate = max(target_rate, job.miss_seconds_per_weight)
         if is_local and not chunks.intersect(source.local):
             source_rate += self._read_seconds_per_weight
