@@ -33,18 +33,18 @@ class RootRotation:
     def select_chunks(
         self, job: PlannedJob, site: Child, chunks_by_root: Mapping[str, BitMap], assignable: BitMap, count: int
     ) -> BitMap:
-        """Return `count` of the `assignable` chunks, which `site` stores."""
+        """Return about `count` of the `assignable` chunks, which `site` stores."""
         chunk_seconds = job.table.mean_weight * job.estimator.estimate.seconds_per_weight
         chunks_per_slot = math.ceil(constants.PACKET_SECONDS / chunk_seconds)
         roots = chunks_by_root.keys() & site.capacity.members_by_root.keys()
         packet_length = math.ceil(site.slot_count * chunks_per_slot / max(1, len(roots)))
         remaining, selected = assignable[: max(count, MAX_LEAD_PACKETS * site.slot_count * chunks_per_slot)], BitMap()
-        min_length = min(packet_length, len(remaining) // max(1, len(roots))) // 2
+        min_length = min(packet_length, len(remaining) // max(1, len(roots)), count) // 2
         for root in sorted(roots, key=lambda root: (self._grant_numbers.get(root, 0), root)):
-            if len(selected) >= count:
-                break
+            if selected and count - len(selected) <= min_length:
+                return selected
             if len(chunks := remaining & chunks_by_root[root]) > min_length:
-                selected |= chunks[: min(packet_length, count - len(selected))]
+                selected |= chunks[: min(packet_length, count - len(selected) + min_length)]
                 remaining -= selected
                 self._grant_numbers[root] = self._grant_count = self._grant_count + 1
         return selected | remaining[: count - len(selected)] if len(selected) < count else selected

@@ -18,6 +18,7 @@ from livehist.model.members import Member
 from livehist.model.subchunks import ChunkDivision
 from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
+from livehist.scheduling.constants import LONG_JOB_PRIORITY
 from livehist.scheduling.slots import SlotCommand, SlotScheduler
 from livehist.worker.output_machine import OutputCommand, OutputMachine
 from livehist.worker.submaster_search import SubmasterSearch
@@ -135,7 +136,7 @@ class WorkerMachine:
         # Runs share a report until the worker needs a packet.
         self._has_deferred_report = True
         is_large = queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
-        self._is_report_due |= is_large or not (is_complete and queue.has_chunks)
+        self._is_report_due |= is_large or not (is_complete and (queue.has_chunks or self._may_end_quietly(queue)))
 
     def divide_chunk(self, run: Run, division: ChunkDivision, unstarted: BitMap, events: JobEvents) -> None:
         """Call this before `finish_run` for a run that has ended at a chunk that is too large for one call."""
@@ -201,6 +202,10 @@ class WorkerMachine:
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
         report.partials = self.outputs.encode_attachments(job_reports)
         return report
+
+    def _may_end_quietly(self, queue: ChunkQueue) -> bool:
+        """A report covers every job, so among several, a long job's last run waits for the next periodic one."""
+        return queue.priority < LONG_JOB_PRIORITY and sum(bool(item.queued) for item in self._queues.values()) > 1
 
     def _is_heartbeat_due(self, now: float) -> bool:
         return now - self.uplink.reported_at >= HEARTBEAT_SECONDS

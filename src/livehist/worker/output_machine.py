@@ -57,6 +57,7 @@ class _JobOutputs:
         self.buffer = MergeBuffer[Partial](job_id)
         self.deliveries: list[Merge[Partial]] = []
         self.frozen: FrozenPartial | None = None
+        self.has_work = False  # As of the last directive.
         self._job_id = job_id
         self._attached_coverage = BitMap()
 
@@ -166,6 +167,7 @@ class OutputMachine:
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, has_work: bool) -> None:
         """`has_work` says that the worker has chunks of the job to run, those of `job_directive` included."""
         job = self._get_job(job_id)
+        job.has_work = has_work
         if job_directive.revoked:
             self._discard_chunks(job, job_directive.revoked)
         if accepted := job_directive.accepted:
@@ -209,8 +211,9 @@ class OutputMachine:
     def finish_delivery(self, merge: Merge[Partial]) -> None:
         job = self._jobs[merge.job_id]
         job.deliveries.remove(merge)
-        # The sub-master needs to know at once only if it can then request another partial.
-        self.is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or bool(job.buffer.coverage or job.unclaimed)
+        # The sub-master needs to know at once only if it can then request the job's last partial, or another large one.
+        has_last_outputs = not job.has_work and bool(job.buffer.coverage or job.unclaimed)
+        self.is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or has_last_outputs
 
     def get_shards(self, job_id: str, round_id: str) -> list[list[Buffer]] | None:
         frozen = self._jobs[job_id].frozen if job_id in self._jobs else None
