@@ -222,7 +222,7 @@ class MasterMachine(Parent[ClusterJob]):
         for job in [self.jobs[job_id] for job_id in child.dirty_job_ids if job_id in self.jobs]:
             with self.isolate_errors(job.spec.id):
                 self._update_progress(job, child, now)
-                self._grant_chunks(job, now)
+                self._grant_chunks(job, now, None if job.recalled else child.name)  # Recalled chunks go elsewhere.
                 self.flush_schedules[job.spec.id].update_orders(now)
                 self._send_flush_orders(job.spec.id)
 
@@ -329,9 +329,10 @@ class MasterMachine(Parent[ClusterJob]):
             self._notify_child(name, job.spec.id)
         self._grant_chunks(job, now)
 
-    def _grant_chunks(self, job: ClusterJob, now: float) -> None:
+    def _grant_chunks(self, job: ClusterJob, now: float, only_site: str | None = None) -> None:
         """A site gets its next grant once it has acknowledged the previous one."""
-        for name in [name for name, planned in job.planned.items() if planned.intersect(job.ledger.pending)]:
+        names = job.planned if only_site is None else [only_site]
+        for name in [name for name in names if job.planned[name].intersect(job.ledger.pending)]:
             site, holder = self.children.get(name), job.ledger.holders.get(name)
             if (
                 site is None
