@@ -83,7 +83,7 @@ class Placement:
         job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
 
     def iter_duplicates(self, overdue: BitMap, allows_busy: bool) -> Iterator[tuple[str, BitMap]]:
-        local_only = overdue if self._is_serving_costlier else BitMap()
+        local_only = overdue if self._is_serving_costlier else overdue & self.waiting
         local_only = local_only.difference(BitMap(), *(item.stalled for item in self._candidates))
         return iter_duplicates(self._job, self._targets, overdue, local_only, self._seconds_per_weight, allows_busy)
 
@@ -257,7 +257,7 @@ class Placement:
     def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
         """Return how many more chunks `target` may read from `source`."""
         job = self._job
-        if self.waiting.intersect(source.local) and not source.is_impaired:
+        if self.waiting.intersect(source.local) and not (source.stalled or source.is_slow):
             return 0
         if self._is_serving_costlier and source.is_responsive and not source.stalled:
             return 0

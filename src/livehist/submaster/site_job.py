@@ -66,7 +66,7 @@ class SiteJob(PlannedJob):
             queued=(self.ledger.pending.union(*queued) & self.ledger.owned) - self.ledger.duplicated,
             overdue=overdue,
             stalled=overdue & BitMap().union(*(backlog.stalled for backlog in backlogs if backlog.stalled)) or None,
-            waiting=self.compute_waiting() & self.cross_site or None,
+            waiting=self.compute_waiting() or None,
             started_seconds=sum(backlog.started_seconds for backlog in backlogs),
             slow_roots=list(self.slow_roots),
         )

@@ -63,6 +63,13 @@ def finish_packet(machine, run, value):
     return [command.message for command in take_commands(machine, Send)]
 
 
+@pytest.mark.parametrize(("priority", "expected_count"), [(1.0, 0), (100.0, 1)])
+def test_worker_with_many_jobs_reports_the_last_run_at_once_only_for_a_short_job(priority, expected_count):
+    machine, [run] = start_worker(build_packet([0]), priorities={"job": priority})
+    send_directive(machine, build_packet(range(50), user="second") | build_packet(range(50), user="third"))
+    assert len(finish_packet(machine, run, 7)) == expected_count
+
+
 def test_only_packet_of_a_job_travels_in_its_report():
     machine, [run] = start_worker(build_packet([0]))
     [report] = finish_packet(machine, run, 7)
