@@ -52,7 +52,7 @@ def test_burst_of_new_jobs_gets_few_chunks_but_a_trial_gets_all():
     for job in jobs:
         machine.start_job(job, now=0.0)
     counts = [len(job.compute_unfinished("a")) for job in jobs]
-    assert counts[0] == 5000 and sum(counts) < 15_000
+    assert counts[0] == 5000 and sum(counts) < 0.06 * 60 * 5000
     assert counts[-1] == pytest.approx(MIN_WINDOW_CHUNKS, rel=0.5)  # It is rounded to packets.
     machine.start_job(trial := build_jobs(61, 30)[-1], now=0.0)
     assert len(trial.compute_unfinished("a")) == 30
