@@ -23,6 +23,7 @@ from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 from coffea.nanoevents.factory import _key_formatter
 from coffea.nanoevents.mapping.base import BaseSourceMapping
 from coffea.nanoevents.mapping.uproot import CannotBeNanoEvents, _lazify_form
+from coffea.nanoevents.schemas import edm4hep
 from coffea.nanoevents.util import quote, tuple_to_key
 
 from livehist.derived_files.row_tables import find_counters
@@ -183,8 +184,21 @@ class _MetadataProbe(UserDict[str, Any]):
         self.added_items[key] = value
 
 
+def _needs_type_names(schema_class: Any) -> bool:
+    schema_class = getattr(schema_class, "_schema", schema_class)  # That of a `_FilteredSchema`.
+    modules = (base.__module__ for base in getattr(schema_class, "__mro__", ()))
+    return not {"coffea.nanoevents.schemas.edm4hep", "coffea.nanoevents.schemas.fcc"}.isdisjoint(modules)
+
+
+def _read_type_names(columns: ChunkColumns) -> dict[str, Any]:
+    """Return the C++ types of the branches and of podio's collections, which the basket index lacks."""
+    tree = columns.open_file()[columns.file.tree]
+    read_collection_types = getattr(edm4hep, "podio_collection_types", lambda _: None)  # Older releases lack it.
+    return {"typenames": tree.typenames(), "podio_collection_types": read_collection_types(tree)}
+
+
 def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMapping[str, Any]) -> _AppliedSchema:
-    base_form = _build_base_form(columns)
+    base_form = _build_base_form(columns) | (_read_type_names(columns) if _needs_type_names(schema_class) else {})
     base_form["parameters"]["metadata"] = metadata
     schema = schema_class(base_form)
     if isinstance(probe := schema.form["parameters"].get("metadata"), _MetadataProbe):
@@ -198,7 +212,10 @@ def _apply_schema(columns: ChunkColumns, schema_class: Any, metadata: MutableMap
 
 @cachetools.cached(
     cachetools.LRUCache(_MAX_CACHED_SCHEMA_COUNT),
-    key=lambda columns, schema_class: (columns.schema_key, columns.index.title, schema_class),
+    key=lambda columns, schema_class: (
+        (columns.schema_key, columns.index.title, schema_class),
+        _needs_type_names(schema_class) and columns.file.content_key,
+    ),
 )
 def _apply_shared_schema(columns: ChunkColumns, schema_class: Any) -> _AppliedSchema | None:
     """Return None if the schema needs the metadata, which differs between chunks."""
