@@ -187,6 +187,12 @@ class Leader:
         self.tasks.spawn(run_background_scans(self.catalog))
         self.tasks.spawn(call_periodically(self._derived.tick, manager.TICK_SECONDS))
 
+    def close(self) -> None:
+        """Free the totals now: this object is in reference cycles, and an idle follower rarely collects those."""
+        self.catalog_service.close()
+        for query in self._table.queries.values():
+            query.total = None
+
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
         if self.records_loaded.is_set():

@@ -184,7 +184,7 @@ class MasterServer:
             await self._leader.tasks.supervise()
         finally:
             metrics.IS_LEADER.set(0)
-            self._leader.catalog_service.close()
+            self._leader.close()
             self._leader = None
 
     def _open_blobs(self, term: int) -> replication.ReplicatedBlobStore:

@@ -109,7 +109,8 @@ class ResultStore:
 
 
 def _estimate_cost(handle: PartialHandle) -> int:
-    return handle.byte_count + BYTES_PER_ENTRY * handle.entry_count
+    content_bytes = count_bytes(handle.content) if isinstance(handle, EncodedPartial) else 0
+    return max(handle.byte_count, content_bytes) + BYTES_PER_ENTRY * handle.entry_count
 
 
 def _join_and_decode(content: list[Buffer], expected_coverage: BitMap | None) -> Partial:
