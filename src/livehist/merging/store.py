@@ -14,8 +14,8 @@ from livehist.outputs.partial import Partial, merge_partials
 from livehist.system.spool import is_spilled, store_buffers
 from livehist.tasks import MIN_BULK_BYTES, run_all, run_in_thread_if_large
 
-MAX_LOCAL_BYTES = 256 << 10
-BYTES_PER_ENTRY = 1000  # A dict entry counts as this many bytes, since it holds the GIL.
+MAX_LOCAL_BYTES = 1 << 20
+BYTES_PER_ENTRY = 4000  # A dict entry counts as this many bytes, since it holds the GIL.
 
 T = TypeVar("T")
 

@@ -22,7 +22,7 @@ from livehist.merging.table import PartialTable
 from livehist.outputs.partial import OverlapError, Partial
 from tests.unit.output_samples import create_partial
 
-SMALL, LIGHT, BULK = 100, 100_000, 600_000  # Lengths of arrays.
+SMALL, LIGHT, BULK = 100, 200_000, 600_000  # Lengths of arrays.
 
 
 @pytest.fixture
