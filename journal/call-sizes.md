@@ -72,3 +72,9 @@ granted their chunk again. The leader now also adopts the subchunks that failure
 
 A slow analysis's first run on a worker still loses about 2.5 s per slot, which costs 15 to 25% if each slot has only one or two chunks. Chunks under 4 s,
 or under 40 times the fixed cost, are never shared. `view.splits` takes 4.5 s to list 300,000 splits.
+
+## Subchunks that inherit failed reads
+
+Seed 5,000,073 passes, but takes 90 CPU s: its workers keep dividing chunks of corrupt files, and each division restarts `unavailable_timeout`.
+Letting subchunks inherit their chunk's failed reads ended it after 393 divisions instead of 560. However, at least 10 of 500 seeds then broke the simulator's
+rule that every missing chunk has itself waited for the timeout. That rule stays, so the change was dropped.

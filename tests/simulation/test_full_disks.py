@@ -18,6 +18,12 @@ from tests.simulation.scenario import Scenario
 from tests.simulation.scripted import run_script
 
 SEED_COUNT = 20
+METADATA_FAULTS = [
+    "transaction applied late",
+    "transaction applied without a response",
+    "metadata request loss",
+    "metadata delay",
+]
 FULL_SECONDS = 15.0
 
 
@@ -52,13 +58,18 @@ def test_full_disks_end_no_term_and_lose_nothing(monkeypatch, role, expected_lab
 
 def test_query_that_waits_for_disk_space_is_cancelled_at_once(monkeypatch):
     build_query, end_query, durations = Scenario._build_query, QueryRunner.end_query, []
-    apply_group, transactions = FencedStore._apply_group, []
+    apply_group, transactions, scenarios = FencedStore._apply_group, [], []
 
     async def measure_transaction(store, group):
-        """A seed may delay a transaction by seconds, whatever the disks do."""
+        """A seed that injects `METADATA_FAULTS` may delay a transaction by seconds, whatever the disks do."""
         started_at = get_time()
         await apply_group(store, group)
-        transactions.append((started_at, get_time()))
+        if any(scenarios[-1].fault_rates[name] for name in METADATA_FAULTS):
+            transactions.append((started_at, get_time()))
+
+    def build_cancelled_query(scenario, *arguments):
+        scenarios.append(scenario)
+        return replace(build_query(scenario, *arguments), actions=[(4, "cancel")])
 
     async def measure_cancellation(runner, query, *arguments, **options):
         started_at = get_time()
@@ -69,7 +80,7 @@ def test_query_that_waits_for_disk_space_is_cancelled_at_once(monkeypatch):
             durations.append(get_time() - started_at - seconds)
 
     inject_full_disks(monkeypatch, "master")
-    monkeypatch.setattr(Scenario, "_build_query", lambda *items: replace(build_query(*items), actions=[(4, "cancel")]))
+    monkeypatch.setattr(Scenario, "_build_query", build_cancelled_query)
     monkeypatch.setattr(FencedStore, "_apply_group", measure_transaction)
     monkeypatch.setattr(QueryRunner, "end_query", measure_cancellation)
     assert [outcome.error for outcome in map(run_seed, range(SEED_COUNT)) if outcome.error] == []
