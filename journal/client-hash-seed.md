@@ -35,6 +35,9 @@ are stopped first when memory is short. The client logs the remedy once.
 | | `PYTHONHASHSEED=0` | 0.25, 0.28, 0.36 | 0.18, 0.16, 0.23 |
 | | `PYTHONHASHSEED=random` | 3.1, 2.7, 2.7 | |
 
+On two sites with a round trip of 40 ms, without TLS and at a load of 50, the script's first query took 0.36, 0.40 and 0.29 s by default, and 0.38, 0.34 and 0.29 s with the variable.
+After an edit it took 0.21, 0.20 and 0.17 s, against 0.27, 0.18 and 0.18 s; the module took 0.23 to 0.29 s.
+
 Default and seeded clients run the same code after the restart, and differ by less than the runs do. Open traffic from 45 default processes on 60
 workers completed all 267 queries. Start-up still took 34% of the trials' slot time: about 45 ms per worker and query, to fork, confine and load an executor.
 
