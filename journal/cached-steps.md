@@ -16,6 +16,12 @@ total can be reused. A friend stores the step's result, but the analyst must not
 - **Entries stay on the worker, and end with its process.** They need no stored format, replication or library versions in the key.
 - **The planner knows the price of a miss.** See below.
 
+## What failed
+
+An independent check of about 50 kinds of edit found stale hits for a Python file that a step loads with `runpy` or
+`importlib`: the key left out all `.py` files, and recognized loaders only by their names. It now has every file that is
+not an imported module, and recognizes loaders by their identity.
+
 ## Placement
 
 Three one-slot workers shared one directory of 48 files, on a loaded machine. These are the hits of 48 in three reruns

@@ -44,6 +44,12 @@ def _describe_file(file: FileRecord) -> object:
     return file.name, file.content_key, file.entries, friends
 
 
+def _is_imported_module(path: str) -> bool:
+    """Any other Python file may be a configuration, which a library loads by its path."""
+    module = sys.modules.get(get_module_name(path)) if path.endswith(".py") else None
+    return module is not None and str(vars(module).get("__file__")).endswith(path)
+
+
 class _Call:
     """The arguments of one call, with each awkward array among them replaced by one whose use is observed."""
 
@@ -112,7 +118,7 @@ class StepCache:
 
     def _prepare_keys(self, code: Code) -> None:
         """A step may open any shipped file. A worker forgets all entries at a restart, so its libraries are fixed."""
-        data_files = [item for item in code.files if not item[0].endswith((".py", ".pyc"))]
+        data_files = [item for item in code.files if not _is_imported_module(item[0])]
         environment = self._environment
         settings = environment.variables, environment.time_zone, environment.call_settings, environment.file_times
         self._query_key = hashlib.sha256(encode([data_files, settings, code.requirements, code.hash_secret])).digest()

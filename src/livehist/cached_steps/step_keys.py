@@ -3,9 +3,10 @@
 import dis
 import functools
 import importlib
+import re
 import sys
 from collections.abc import Callable, Collection, Sequence
-from types import CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import awkward as ak
@@ -21,6 +22,8 @@ from livehist.shipping.value_digests import list_members
 MAX_NESTED_FIELD_COUNT = 200
 _REFLECTING_GLOBALS = frozenset({"eval", "exec", "globals", "__import__", "numexpr"})
 _REFLECTING_NAMES = frozenset({"import_module", "modules", "query", "f_globals", "__subclasses__"})
+_LOADER_MODULE = re.compile(r"(runpy|pkgutil|pydoc|_frozen_importlib\w*|importlib(?!\.(resources|metadata)))(\.|$)")
+_LOADER_BUILTINS = frozenset({"eval", "exec", "__import__"})
 _HEAP_TYPE_FLAG = 1 << 9
 
 
@@ -42,6 +45,16 @@ def _is_library_module(name: object) -> bool:
         return False
     path = vars(module).get("__file__") or next(iter(vars(module).get("__path__", ())), None)
     return not is_analysis_file(path) if path else vars(module).get("__spec__") is not None
+
+
+def _is_code_loader(value: Any) -> bool:
+    """Return whether `value`, under whatever name, can load a shipped module by its path or a computed name."""
+    if isinstance(value, ModuleType):
+        return bool(_LOADER_MODULE.match(value.__name__))
+    if not isinstance(value, type | FunctionType | BuiltinFunctionType):
+        return False
+    module_name = str(value.__module__)
+    return bool(_LOADER_MODULE.match(module_name)) or (module_name == "builtins" and value.__name__ in _LOADER_BUILTINS)
 
 
 def _is_library_object(value: Any) -> bool:
@@ -92,6 +105,8 @@ class StepHasher(cloudpickle.Pickler):
 
     def reducer_override(self, value: Any) -> Any:
         parts = self._list_parts(value)
+        if parts is not None and _is_code_loader(value):
+            parts.append(self._context.code_digest)
         return NotImplemented if parts is None else (list, (), parts)  # As a state, they may refer to `value`.
 
     def _list_parts(self, value: Any) -> list[Any] | None:
@@ -133,7 +148,7 @@ class StepHasher(cloudpickle.Pickler):
             *parts,
             {name: variables[name] for name in names if name in variables},
             list(map(importlib.import_module, shipped_names)),
-            self._context.code_digest if is_reflecting else None,
+            self._context.code_digest if is_reflecting or any(map(_LOADER_MODULE.match, imported_names)) else None,
         ]
 
     def _list_wrapper_parts(self, wrapper: Any) -> list[Any]:

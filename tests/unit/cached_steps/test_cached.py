@@ -1,5 +1,6 @@
 """`livehist.cached` in `run_local`, whose process keeps the entries as a worker does."""
 
+import linecache
 import runpy
 import sys
 import uuid
@@ -37,6 +38,7 @@ def run_script(events_path, tmp_path, monkeypatch):
     def run_script(source, environment=None, path=events_path, **options):
         (tmp_path / "script.py").write_text(HEADER + source)
         sys.modules.pop("step_helpers", None)
+        linecache.clearcache()  # It has an earlier script.py.
         process = runpy.run_path("script.py")["process"]
         view = livehist.run_local(process, path, environment={"TEST": namespace, **(environment or {})}, **options)
         usage = view.info.usage
@@ -202,6 +204,31 @@ def process(events):
 """
     expected, _ = run_script(source.replace("@livehist.cached", ""))
     assert [run_script(source), run_script(source)] == [(expected, "miss"), (expected, "hit")]
+
+
+@pytest.mark.parametrize(
+    ("header", "expression"),
+    [
+        ("", "int(open('step_helpers.py').read()[4:])"),
+        ("import runpy, step_helpers", "runpy.run_path('step_helpers.py')['K']"),
+        ("import step_helpers; from importlib import import_module as load", "load('step_helpers').K"),
+        ("import step_helpers; load = __import__", "load('step_helpers').K"),
+    ],
+)
+def test_python_file_that_a_step_loads_by_path_or_name_is_in_the_key(run_script, tmp_path, header, expression):
+    source = f"""
+{header}
+@livehist.cached
+def load_factor():
+    return {expression}
+
+def process(events):
+    {"step_helpers.K" if header else ""}
+    return load_factor()
+"""
+    for factor, outcome in ((2, "miss"), (2, "hit"), (3, "miss")):
+        (tmp_path / "step_helpers.py").write_text(f"K = {factor}")
+        assert run_script(source, files=["step_helpers.py"]) == (factor, outcome)
 
 
 def test_function_is_just_called_outside_a_query():
