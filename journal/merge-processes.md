@@ -18,6 +18,9 @@ which is all that its GIL allowed. Their views were 7 s apart, and another user'
 A delivery now declares its coverage and a checksum. The receiver answers without decoding, so the keep-alive for slow decoders is gone, and a sub-master forwards a
 single partial untouched. The leader keeps batches as they arrived until their draft is built. The death of a merge process therefore costs the leader no chunk, and no term.
 
+At first, the end of the fork server ended its daemon. A fault run that kills all children of a daemon then stopped five nodes. A new program now replaces that
+server, since a daemon with threads cannot fork. A process that ends while idle no longer counts toward the three losses that fail a query.
+
 The metadata store already put concurrent commits into one transaction, so nothing was needed for that.
 
 ## Results

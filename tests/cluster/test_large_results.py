@@ -10,6 +10,7 @@ import uproot
 
 import livehist
 from livehist.client.view_contents import ViewContent
+from livehist.merging.pool import MAX_LOSS_COUNT
 
 EVENT_COUNT = 60
 ROWS_PER_EVENT = 20_000
@@ -39,31 +40,32 @@ def cluster(data_path):
         yield cluster
 
 
-def kill_merge_processes(cluster):
-    """Return their number."""
+def kill_merge_processes(cluster, kills_servers):
+    """Return the number of killed processes."""
     daemons = [psutil.Process(node.pid) for node in cluster.nodes if node.role != "worker"]
-    processes = [
-        process
-        for daemon in daemons
-        for server in daemon.children()
-        if server.cmdline() == daemon.cmdline()
-        for process in server.children()
-    ]
+    processes = []
+    for daemon in daemons:
+        for child in (child for child in daemon.children() if child.status() != psutil.STATUS_ZOMBIE):
+            if child.cmdline() == daemon.cmdline() or "livehist.deploy.result_memory" in child.cmdline():
+                processes += [child] * kills_servers + child.children()
     for process in processes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
     return len(processes)
 
 
-def test_result_is_exact_after_all_merge_processes_were_killed(cluster, data_path):
+@pytest.mark.parametrize("kills_servers", [False, True], ids=["merge processes", "their fork servers too"])
+def test_result_is_exact_after_all_merge_processes_were_killed(cluster, data_path, kills_servers):
     client = cluster.connect()
     term, query = client.get_cluster_status().term, client.submit(fill_array, "sample", chunk_size=1)
     assert not next(query.iter_views()).status.is_final
-    assert kill_merge_processes(cluster) >= 3
+    assert kill_merge_processes(cluster, kills_servers) >= 3
     expected = livehist.run_local(fill_array, [data_path], chunk_size=1).outputs["array"]
     assert np.array_equal(query.result(120).outputs["array"], expected)
-    assert kill_merge_processes(cluster) >= 1
-    assert np.array_equal(query.get_view(outputs=["array"]).outputs["array"], expected)
+    for index in range(MAX_LOSS_COUNT + 1):  # An idle process's end is not the query's fault.
+        assert kill_merge_processes(cluster, kills_servers) >= 1
+        time.sleep(0.3)
+        assert np.array_equal(query.get_view(outputs=["array", str(index)]).outputs["array"], expected)
     assert client.get_cluster_status().term == term
 
 

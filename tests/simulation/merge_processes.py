@@ -44,6 +44,9 @@ class SimulatedMergeProcess:
             raise ConnectionResetError("the merge process has crashed")
         return outcome
 
+    def is_running(self):
+        return self.table is not None
+
     def release_partial(self, key):
         if self.table is not None:
             self.table.release_partial(key)

@@ -110,7 +110,7 @@ async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None, 
         endpoint = split_worker_address(config.get_listen_address())[1]
         state = f"listens on {endpoint}" if endpoint else "accepts no connection, so it uses outbound ones"
         logger.info("%s of site %s %s", config.role, config.site, state)
-        services = [service() for service in assembly.services] + ([merge_server.supervise()] if merge_server else [])
+        services = [service() for service in assembly.services]
         shutdown.drain = assembly.drain
         if isinstance(config, WorkerConfig) and isinstance(assembly.handler, WorkerServer):
             services += _list_worker_services(config, assembly.handler, network, membership, shutdown.start_drain)

@@ -17,10 +17,13 @@ class MergeProcess(Protocol):
     async def call(self, request: bytes, payload: Sequence[Buffer]) -> tuple[bytes, Buffer]:
         """Run `PartialTable.serve_call`, beside any other calls. Raises `ConnectionError` if the process has ended."""
 
+    def is_running(self) -> bool: ...
+
     def release_partial(self, key: int) -> None:
         """Have the partial freed. It does not block, and a finalizer may call it in any thread."""
 
-    def close(self) -> None: ...
+    def close(self) -> None:
+        """End the process, after which it is not running. It can be called repeatedly."""
 
 
 class MergeProcessFactory(Protocol):

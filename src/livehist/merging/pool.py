@@ -33,8 +33,11 @@ logger = logging.getLogger(__name__)
 class PoolMember:
     index: int
     process: MergeProcess
-    is_alive: bool = True
     call_count: int = 0  # Of running calls.
+
+    @property
+    def is_alive(self) -> bool:
+        return self.process.is_running()
 
 
 @dataclass(frozen=True, eq=False)
@@ -137,10 +140,7 @@ class MergePool:
         return outcome.value, payload
 
     def _record_loss(self, owner: str, member: PoolMember) -> Exception:
-        if member.is_alive:
-            logger.error("merge process %d has ended; its work is repeated", member.index)
-            member.is_alive = False
-            member.process.close()
+        member.process.close()
         self.remove_owner(owner)  # It may have shared the process with the query that ended it.
         losses = self._losses[owner] = self._losses.get(owner, set()) | {member}
         if len(losses) < MAX_LOSS_COUNT:
@@ -150,6 +150,9 @@ class MergePool:
         )
 
     def _get_member(self, index: int) -> PoolMember:
-        if index not in self._members or not self._members[index].is_alive:
+        if (member := self._members.get(index)) is None or not member.is_alive:
+            if member is not None:
+                logger.error("merge process %d has ended; a new one repeats its work", index)
+                member.process.close()
             self._members[index] = PoolMember(index, self._factory.start_process(index))
         return self._members[index]

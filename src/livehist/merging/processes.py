@@ -8,23 +8,25 @@ import asyncio
 import contextlib
 import functools
 import gc
+import logging
 import os
 import queue
+import select
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import traceback
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
-from livehist.errors import LivehistError
 from livehist.merging.pool import LIGHT_PROCESS_INDEX
 from livehist.merging.table import PartialTable
 from livehist.model.codec import Buffer
 from livehist.outputs.partial import warm_up
-from livehist.system.channel import BlockingChannel
+from livehist.system.channel import BlockingChannel, poll_socket
 from livehist.system.fork_server import ForkServer
 from livehist.system.linux import libc, set_parent_death_signal
 
@@ -34,39 +36,51 @@ IDLE_TRIM_SECONDS = 30.0  # An idle process then returns its free pages to the k
 _GC_THRESHOLDS = (20_000, 10, 10)  # Outputs have no reference cycles.
 _RECORD = struct.Struct("<Q")
 
+logger = logging.getLogger(__name__)
+
 
 class MergeForkServer:
     """Implements `MergeProcessFactory`. Create it before the daemon has threads, sockets or locked files.
 
-    Each merge process first calls `configure_process` with its index.
+    Each merge process first calls `configure_process` with its index. The daemon cannot fork again later, so a fork
+    server that has ended is replaced by `start_replacement(control)`, which runs `run_fork_server` in a new program.
     """
 
-    def __init__(self, process_count: int, configure_process: Callable[[int], None]) -> None:
+    def __init__(
+        self,
+        process_count: int,
+        configure_process: Callable[[int], None],
+        start_replacement: Callable[[socket.socket], subprocess.Popen[bytes]],
+    ) -> None:
         self.process_count = process_count
+        self._start_replacement = start_replacement
         self._control, server_control = socket.socketpair()
         daemon_pid = os.getpid()
-        if os.fork() == 0:
+        if (server_pid := os.fork()) == 0:
             self._control.close()
-            _run_fork_server(server_control, daemon_pid, configure_process)
+            run_fork_server(server_control, daemon_pid, configure_process)
         server_control.close()
+        self._reap_server: Callable[[], object] = functools.partial(os.waitpid, server_pid, 0)
         self._threads = ThreadPoolExecutor(MAX_CALL_THREADS, "merge-calls")
 
     def start_process(self, index: int) -> "_ProcessConnection":
+        if poll_socket(self._control, select.POLLHUP):
+            self._replace_server()
         connection, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with peer, contextlib.suppress(ConnectionError):  # `supervise` reports it.
+        with peer, contextlib.suppress(ConnectionError):  # The process then counts as ended.
             connection.send(_RECORD.pack(index))
             socket.send_fds(self._control, [b"f"], [peer.fileno()])
         return _ProcessConnection(connection, self._threads)
 
-    async def supervise(self) -> None:
-        """Raise `LivehistError` if the fork server ends."""
-        loop, has_ended = asyncio.get_running_loop(), asyncio.Event()
-        loop.add_reader(self._control, has_ended.set)
-        try:
-            await has_ended.wait()
-        finally:
-            loop.remove_reader(self._control)
-        raise LivehistError("the fork server of the merge processes has ended")
+    def _replace_server(self) -> None:
+        """Requests wait in the socket until the new server has started."""
+        logger.error("the fork server of the merge processes has ended; a new one starts")
+        control, server_control = socket.socketpair()
+        with server_control:
+            server = self._start_replacement(server_control)
+        self._threads.submit(self._reap_server)
+        self._control.close()
+        self._control, self._reap_server = control, server.wait
 
 
 class _ProcessConnection:
@@ -75,6 +89,7 @@ class _ProcessConnection:
     def __init__(self, connection: socket.socket, threads: ThreadPoolExecutor) -> None:
         self._threads = threads
         self._records: queue.SimpleQueue[int | socket.socket | None] = queue.SimpleQueue()
+        self._connection = connection
         self._is_closed = False
         threading.Thread(target=self._send_records, args=(connection,), name="merge-records", daemon=True).start()
 
@@ -82,6 +97,9 @@ class _ProcessConnection:
         own_socket, peer = socket.socketpair()
         self._records.put(peer)
         return await asyncio.wrap_future(self._threads.submit(_exchange_frames, own_socket, request, payload))
+
+    def is_running(self) -> bool:
+        return not self._is_closed and not poll_socket(self._connection, select.POLLHUP)
 
     def release_partial(self, key: int) -> None:
         if not self._is_closed:
@@ -109,7 +127,7 @@ def _exchange_frames(call_socket: socket.socket, request: bytes, payload: Sequen
         return channel.receive(bytes)
 
 
-def _run_fork_server(control: socket.socket, daemon_pid: int, configure_process: Callable[[int], None]) -> NoReturn:
+def run_fork_server(control: socket.socket, daemon_pid: int, configure_process: Callable[[int], None]) -> NoReturn:
     try:
         set_parent_death_signal(signal.SIGKILL, daemon_pid)
         for signal_number in (signal.SIGINT, signal.SIGTERM):  # The daemon may get them too, and ends first.

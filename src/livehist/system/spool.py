@@ -8,6 +8,7 @@ import functools
 import logging
 import math
 import mmap
+import os
 import threading
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
@@ -36,13 +37,15 @@ logger = logging.getLogger(__name__)
 class _Budget:
     files: SpoolFiles | None = None
     max_bytes: float = math.inf
-    usages: memoryview = field(default_factory=lambda: create_usages(1))
+    usages: memoryview = field(default_factory=lambda: map_usages(1))
     index: int = 0  # Of this process in `usages`.
 
 
-def create_usages(process_count: int) -> memoryview:
-    """Return a byte count for each process that shares a budget. Forked processes share its memory."""
-    return memoryview(mmap.mmap(-1, 8 * process_count)).cast("q")
+def map_usages(process_count: int, descriptor: int = -1) -> memoryview:
+    """Return a byte count for each process that shares a budget, in the file `descriptor`, which is extended for it."""
+    if descriptor >= 0:
+        os.ftruncate(descriptor, 8 * process_count)
+    return memoryview(mmap.mmap(descriptor, 8 * process_count)).cast("q")
 
 
 _get_system_memory = functools.cache(SystemMemory)

@@ -27,7 +27,7 @@ SMALL, LIGHT, BULK = 100, 200_000, 600_000  # Lengths of arrays.
 
 @pytest.fixture
 def store():
-    server = MergeForkServer(3, lambda index: None)
+    server = MergeForkServer(3, lambda index: None, None)
     yield ResultStore(server)
     server._control.close()
 

@@ -237,7 +237,7 @@ def test_large_budget_applies_only_while_the_machine_has_memory(
 
 
 def test_budget_is_shared_with_the_other_processes_of_a_daemon(set_budget, tmp_path):
-    spool.configure_spool(tmp_path, 8 << 20, usages := spool.create_usages(2), index=1)
+    spool.configure_spool(tmp_path, 8 << 20, usages := spool.map_usages(2), index=1)
     buffer = spool.allocate_buffer(1 << 20)
     assert list(usages) == [0, len(buffer)]
     assert spool.has_memory(1 << 20)
