@@ -7,6 +7,7 @@ Each known wrong result or side effect of shipped code got a fix, or a reason wh
 | Toys had equal numbers if the script seeded in a method or through an alias. | Fixed by removing the rule that examined the arguments of `seed`. A script that may call it, also in a method, selects its streams by the generator's state, unless that is fresh entropy. A `seed()` and a draw now give other numbers in each run, as in plain Python. Dropping the exception too made scripts irreproducible that only call `seed()`. |
 | `getattr` shipped every changed variable, tokens included. | [Fixed](bugs/bug-getattr_ships_module_token.md). |
 | A command at a module's top level deleted files again in the client's second import. | Fixed where the kernel has Landlock, which denies removal and truncation. Appending remains: denying all writes would refuse imports that log or fill a compiler's cache. |
+| A script's assignment to the standard library | [Fixed](bugs/bug-assignment_to_standard_library_dropped.md) if the analysis names the attribute. |
 | Sets on a cluster without `ptrace` | Fixed for clients [with the seed 0](client-hash-seed.md), which most now are. |
 | A set of objects that a function builds | No fix: it follows addresses, and differs between two runs of plain Python. No refusal: libraries build such sets all the time, and nothing shows which order reaches an output. |
 | A set literal in a module that the client has not imported | No fix: the client has no order yet, and importing the module would run code that the script did not ask for. A refusal would stop every import inside a function. |

@@ -24,6 +24,8 @@ from livehist.shipping.pickling import is_importable, list_code_names
 MODIFYING_METHODS = frozenset(
     {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
 )
+# Assignments to these configure the client's process, as `builtins.print = ...` does.
+_PROCESS_MODULES = ("builtins", "logging", "os", "sys", "tempfile", "warnings")
 _MAGIC_FUNCTIONS = ("run_cell_magic", "run_line_magic")
 _PARSER_LOCK = threading.Lock()  # In Python 3.11, two threads that build syntax trees at once can raise `SystemError`.
 
@@ -191,7 +193,7 @@ def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> Conta
 
 
 def add_library_settings(changes: ModuleChanges, libraries: Container[str], functions: list[FunctionType]) -> None:
-    """Add the assignments to those of `libraries` that are not in the standard library.
+    """Add the assignments to `libraries`, and those to the standard library that one of `functions` names.
 
     One in an unshipped module counts if it is a literal, or if one of the analysis's `functions` names it.
     """
@@ -207,7 +209,11 @@ def add_library_settings(changes: ModuleChanges, libraries: Container[str], func
     ]
     for variable, value, target in assignments:
         package = variable.module_name.partition(".")[0]
-        if package not in libraries or package in ("livehist", *sys.stdlib_module_names) or value is behavior:
+        if package in sys.stdlib_module_names:
+            is_named = not target.is_container and variable.path.rpartition(".")[2] in used_names
+            if not is_named or package in _PROCESS_MODULES:
+                continue
+        elif package not in libraries or package == "livehist" or value is behavior:
             continue
         previous = changes.values.get(variable)
         if target.is_container and not isinstance(value, Mapping | list | set | np.ndarray):

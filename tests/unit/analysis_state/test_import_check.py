@@ -339,6 +339,18 @@ NOTEBOOK_CELLS = [
 ]
 
 
+def test_assignment_to_the_standard_library_is_shipped_if_the_analysis_names_it(project):
+    script = """
+        import livehist, statistics, string, sys, threading
+        statistics.fmean, string.digits = lambda values: 2.0, "01"
+        string.unused = sys.lock = threading.Lock()
+        process = lambda events: {statistics.fmean([1.0]), string.digits, hasattr(sys, "lock") and sys.lock}
+        print(livehist.run_local(process, "events.root").outputs == {2.0, "01", False})
+    """
+    project.write_file("script.py", script)
+    assert subprocess.check_output([sys.executable, "script.py"], text=True, timeout=200) == "True\n"
+
+
 def test_assignment_to_an_installed_package_is_shipped_in_any_syntax(project):
     library = """
         import collections, threading
