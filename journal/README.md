@@ -5,6 +5,8 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Whole-system measurements
 
+- [Where the time goes](where-the-time-goes.md)
+- [The timeline of a query's workers](timeline.md)
 - [The main job against the baseline](main-job.md)
 - [The cluster against a bare loop](cluster-overhead.md)
 - [Even data at scale, before the scheduling model](even-data-at-scale.md)
@@ -16,6 +18,11 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Scheduling
 
+- [Choosing replicas by workers' finish times](replica-balancing.md)
+- [Grants by rate and round trip](grant-windows.md)
+- [Membership as deltas](membership-deltas.md)
+- [Sizing calls by bytes and time](call-sizes.md)
+- [Joining tiny files](joined-files.md)
 - [One scheduling model](scheduling-model.md)
 - [Workers own the order](worker-order.md)
 - [Packet size, locality and stragglers](packet-policies.md)
@@ -30,6 +37,9 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Merging
 
+- [Merge processes](merge-processes.md)
+- [Sending only what is looked at](view-differences.md)
+- [Flushes without late workers](late-workers.md)
 - [Exact sums and their layout](exact-sums.md)
 - [Output types beyond sums](output-types.md)
 - [The size of an encoded partial](output-encoding.md)
@@ -72,6 +82,11 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Code shipping and state
 
+- [Clients get the workers' hash seed](client-hash-seed.md)
+- [Code in pieces](code-pieces.md)
+- [Probing an analysis's state once per data set](state-probes.md)
+- [Large tables that no chunk changes](unchanged-tables.md)
+- [The remaining differences between an executor and the client](remaining-shipping-differences.md)
 - [Shipping the client's changes to modules](module-changes.md)
 - [Checking the import in the executor](executor-import-check.md)
 - [Executors with the client's hash secret](client-hash-secret.md)
@@ -80,6 +95,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Fast analysis code
 
+- [An executor for coffea's runner](coffea-executor.md)
 - [Fast paths for awkward](awkward-fast-paths.md)
 - [Fast paths for NanoEvents code](nanoevents-fast-paths.md)
 - [float32 functions under the numeric profile](float32-functions.md)
@@ -103,6 +119,18 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Moving large payloads](bulk-transfer.md)
 - [Connections and bulk threads under load](transport-under-load.md)
 - [A whole cluster on one machine](local-cluster.md)
+
+## Iteration
+
+- [Reusing earlier results](result-reuse.md)
+- [Cached steps](cached-steps.md)
+- [Failing chunks](failing-chunks.md)
+- [Query profiles](query-profiles.md)
+
+## Facilities
+
+- [Workers from batch systems](worker-pools.md)
+- [Skims of departing workers, and who may read a root](departing-workers.md)
 
 ## Derived data
 

@@ -121,6 +121,7 @@ def run_pool(
     logging.getLogger("livehist").setLevel(logging.INFO)
     print_line(f"Scaling pool {name} from {min_count} to {max_count} jobs. Their logs are in {log_directory}")
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
+        if signal.getsignal(signal_number) is not signal.SIG_IGN:  # As under nohup.
+            signal.signal(signal_number, signal.default_int_handler)
     with contextlib.suppress(KeyboardInterrupt):
         Scaler(jobs, policy, functools.partial(client.get_demand, name)).run()

@@ -1,6 +1,7 @@
 """The batch jobs of one pool. Parsl's providers submit, list and cancel them."""
 
 import logging
+import re
 import shlex
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -31,6 +32,8 @@ def _create_provider(name: ProviderName, slot_count: int, token_path: Path, opti
         "local": (providers.LocalProvider, script_options),
     }
     provider_class, defaults = choices[name]
+    if not re.fullmatch(r"\d+:\d+:\d+", str(walltime := options.get("walltime", DEFAULT_WALLTIME))):
+        raise InvalidRequestError(f"walltime={walltime!r} must be HOURS:MINUTES:SECONDS, such as 24:00:00 for one day")
     try:
         return provider_class(**{**defaults, **options})
     except Exception as error:
