@@ -1,0 +1,72 @@
+# One read path for scans
+
+## Problem
+
+A first read of large files reached 10 to 40% of the codec's own rate over XRootD, and one daemon saturated at 10 to 24 slots.
+Every remote byte went from a reader process through the daemon's cache to the executor. For paths, a quarter of the time was in the
+kernel, reads and computing overlapped only in part, and each basket cost several calls in Python.
+
+Unless stated, figures are from a shared AMD EPYC VM at a load of 15 to 35 on 32 cores, where equal runs differ by 20%. Servers are on
+loopback, and files are evicted first. "nano" has 1,499 branches in 4 kB baskets; "wide" has 409 in 35 kB baskets, 2 GB and 40,000 events.
+
+## The limit
+
+libzstd alone decodes nano at 260 MB/s of compressed bytes, wide at 310, and the full-size files at 920. liblzma 5.8 reaches 27 on nano. Receiving a byte costs
+the kernel's copy, about 0.3 ms per MB.
+
+## Decoding
+
+| Option | Result |
+| --- | --- |
+| Decode all predicted branches in one compiled call | Not built. A wrong prediction would cost whole decompressions, an error would lack its branch, and unpredicted branches would need a second path. |
+| **One compiled call per branch, when the analysis asks for it** | All of nano from the page cache: 231 MB/s, with 74% of the time in the decompression loop. A branch of one cluster takes 76 µs against 92. 15 million floats in baskets of 100 take 0.5 s, against 0.7 for `TTree::Draw` and 2.5 times that before. |
+| A pool of output buffers | Not needed: the executor's heap already keeps freed arrays in huge pages. |
+| libzstd from `zstandard`; **from `numcodecs`** | 780; 923 MB/s on the full-size files |
+| LZMA: whole frames; stopping before the trailer, with the system's liblzma 5.4 | 12.9; 15.7 MB/s |
+| The same with liblzma 5.8, **through imagecodecs** | 25.3 MB/s. It adds 78 MB to an installation. cramjam, which uproot already requires, gave 12.7. Pillow's copy of liblzma is as fast, but is no interface. |
+
+LZMA stops early only if a checksum from registration has verified the basket. It stays in Python, whose overhead is 5% of a basket's time.
+The loops get the addresses of C functions as arguments, so numba can cache them. `argsort` inside a kernel was moved out, to shorten the first compilation.
+
+## Paths
+
+Two threads read batches of 16 MiB without the GIL, and the analysis starts on the first while the others arrive. A batch that no thread has
+started is read by the executor itself. Kernel AIO was not tried: its contexts are limited per machine, and delay an exit.
+
+Direct I/O starts once an executor has filled a quarter of its core's share of the memory. Using it for every uncached read would keep a data set of
+moderate size out of the page cache for good. The probe for a cached range reads ahead a few pages, so at a fixed offset it would find its own pages in the next query.
+
+| Full-size file, all branches, one core, chunks of 5,000 events | Seconds per file | In the kernel |
+| --- | --- | --- |
+| 0.1.0 | 6.7 | 1.45 |
+| This design | 4.05 | 0.26 |
+| The bare loop | 2.96 | |
+
+These are single runs. The rest is the analysis's own sum and `ak.flatten` (20% of the main thread), and about 10% of Python per branch. With `pread` slowed to 150 MiB/s, a
+quarter of the branches ran at 89% of that rate; probes reread 3%. Reading ahead into a worker's next run would be safe only with one slot, and was not built.
+
+## URLs and other nodes
+
+| Option | Result |
+| --- | --- |
+| A socket from each executor to a reader | Not built. The daemon would lose sight of stalls, and of the choice among a friend's replicas. |
+| **The daemon relays requests of 16 MiB; the reader writes into a memory file that the executor maps** | The daemon's CPU time for 1.6 GB of nano falls from 5.1-5.7 s to 0.7-1.0 s, most of which it also spends idle. |
+| Receiving straight into that memory | Not built. XRootD's bindings have no such call, so it needs the C++ ABI, and an attempt that has timed out could write after its region is reused. A reader takes 0.8 to 1.1 ms per MB, of which this might save half. |
+
+Compressed MB per CPU second of all livehist processes, for a quarter of the bytes on one slot with default options. Three alternating runs over two to four hard links of one file:
+
+@TABLE@
+
+What went wrong on the way:
+
+- **A new buffer after each run with unused reads.** A page of these VMs costs 2 to 4 ms per MB at its first use, so the buffer now stays if those reads end within 0.1 s.
+- **Dropping prefetches at the end of a run.** Workers truncate runs, and the same executor then got the chunk again: wide transferred 1.22 times its bytes, and 1.09 once they were kept.
+  Keeping them needs a barrier, since a run's report can overtake a read on the other socket, whose position would then name a chunk of the next run.
+- **Joining ranges across gaps of 512 bytes; 4 KiB:** the reader takes 1.46; 1.11 ms per MB of nano, for 6% more bytes. The limit is 2 KiB.
+- **A server that closes the connection at a request for several ranges** failed every read. Any error now leads to single ranges, unless the server has answered several before.
+- A serving node read a 10 MB index for each request: 3.2 times the served bytes, and 1.4 with the index kept.
+
+## What stands in the way
+
+The bytes of another node still pass through the daemon, at about 1.5 ms per MB in threads, because only the daemon has the node's certificate and, in a pool, its connections.
+On wide, zstd takes 3.3 of the 4.2 ms per MB that 240 MB/s would allow, and the reader 1.2. The first touch of an executor's heap costs another 1 to 2 s per query.
