@@ -21,4 +21,15 @@ Background transcoding ends for a job after three chunks in a row that were not 
 
 ## Small queries
 
-@SMALL@
+Milliseconds for a newly edited query of six branches on one slot: the first, the second, and the median of seven more. Two alternating runs on a loaded machine.
+
+| Files | 0.1.0 | This design |
+| --- | --- | --- |
+| 25 zstd, path | 387, 213, 224; 357, 228, 214 | 351, 202, 219; 428, 217, 219 |
+| 25 LZMA, path | 2,026, 165, 150; 2,372, 182, 189 | 1,660, 153, 184; 1,774, 199, 217 |
+| 300 tiny, path | 577, 667, 707; 520, 530, 531 | 648, 572, 564; 601, 598, 549 |
+| 25 zstd, XRootD | 580, 410, 376; 516, 275, 269 | 566, 415, 322; 467, 385, 327 |
+| 25 LZMA, XRootD | 2,327, 236, 264; 2,135, 176, 191 | 1,767, 210, 202; 1,886, 251, 213 |
+| 300 tiny, XRootD | 2,206, 1,616, 1,220; 2,149, 1,281, 1,930 | 1,671, 1,022, 1,071; 1,994, 1,162, 984 |
+
+Cached LZMA from a path was 15 to 23% slower in both runs, and equal in two earlier ones (179 and 209 against 193 and 199), which does not resolve a difference.

@@ -11,8 +11,8 @@ loopback, and files are evicted first. "nano" has 1,499 branches in 4 kB baskets
 
 ## The limit
 
-libzstd alone decodes nano at 260 MB/s of compressed bytes, wide at 310, and the full-size files at 920. liblzma 5.8 reaches 27 on nano. Receiving a byte costs
-the kernel's copy, about 0.3 ms per MB.
+libzstd alone decodes nano at 260 MB/s of compressed bytes, wide at 310, and the full-size files at 920. liblzma 5.8 reaches 27 on nano. The kernel's copies from
+the socket and into shared memory take about 0.5 ms per MB.
 
 ## Decoding
 
@@ -55,12 +55,27 @@ quarter of the branches ran at 89% of that rate; probes reread 3%. Reading ahead
 
 Compressed MB per CPU second of all livehist processes, for a quarter of the bytes on one slot with default options. Three alternating runs over two to four hard links of one file:
 
-@TABLE@
+| File and source | 0.1.0 | This design | Target |
+| --- | --- | --- | --- |
+| nano zstd, XRootD | 69, 75, 79 | 123, 131, 148 | 150 |
+| nano LZMA, XRootD | 8.5, 8.8, 9.1 | 21.0, 22.5, 23.4 | 25 |
+| wide, XRootD | 92, 96, 96 | 149, 176, 184 | 240 |
+| nano as RNTuple, XRootD | fails | 159, 165, 178 | 200 |
+| nano zstd, HTTP | 26, 27, 27 | 104, 108, 109 | within 25% of XRootD, which gave 108 to 139 on these two files |
+| wide, HTTP | not run | 144, 147, 182 | the same; 166 to 196 |
+| nano zstd, path | 103, 109, 111 | 141, 145, 157 | |
+| nano zstd, another node, without its CPU time | 94, 95, 96 | 124, 132, 137 | |
+
+The serving node's own time for 810 MB fell from 3.3 s to 2.0. Both versions gave the same sum of each call's last values on nano. On wide their calls differ, so those sums are not comparable.
+**All four XRootD targets are missed.** The daemon has 4 to 8% of the CPU time.
+
+One worker with 32 slots on an idle 32-core VM read 300 uncompressed files of 4.8 MB from XRootD at 1,009 to 1,072 MB/s, against 155 to 247, and 1,200 files at 1,721 to 1,891, against 262 to 307
+(three alternating runs, server on the same machine). The daemon took 0.6 to 1.1 ms per MB instead of 4.1 to 8.2. Its share of the CPU time was not measured there; with so little else to do per byte, it is probably far above 5%.
 
 What went wrong on the way:
 
 - **A new buffer after each run with unused reads.** A page of these VMs costs 2 to 4 ms per MB at its first use, so the buffer now stays if those reads end within 0.1 s.
-- **Dropping prefetches at the end of a run.** Workers truncate runs, and the same executor then got the chunk again: wide transferred 1.22 times its bytes, and 1.09 once they were kept.
+- **Dropping prefetches at the end of a run.** Workers truncate runs, and the same executor then got the chunk again: wide transferred 1.22 times its bytes, and 1.09 to 1.15 once they were kept.
   Keeping them needs a barrier, since a run's report can overtake a read on the other socket, whose position would then name a chunk of the next run.
 - **Joining ranges across gaps of 512 bytes; 4 KiB:** the reader takes 1.46; 1.11 ms per MB of nano, for 6% more bytes. The limit is 2 KiB.
 - **A server that closes the connection at a request for several ranges** failed every read. Any error now leads to single ranges, unless the server has answered several before.
@@ -69,4 +84,5 @@ What went wrong on the way:
 ## What stands in the way
 
 The bytes of another node still pass through the daemon, at about 1.5 ms per MB in threads, because only the daemon has the node's certificate and, in a pool, its connections.
-On wide, zstd takes 3.3 of the 4.2 ms per MB that 240 MB/s would allow, and the reader 1.2. The first touch of an executor's heap costs another 1 to 2 s per query.
+On wide, zstd takes 3.3 of the 4.2 ms per MB that 240 MB/s would allow, and the reader 1.1 to 1.6. The first touch of an executor's heap cost another 2.3 s per query with calls of 256 MiB.
+The rest of the excess bytes are a cold executor's abandoned first call, probes, and prefetches for a chunk that does not come next.
