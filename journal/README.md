@@ -55,6 +55,9 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 ## Reading files
 
+- [One read path for scans](read-path.md)
+- [What the column cache admits](cache-admission.md)
+- [Slow, hung and self-verifying storage](storage-servers.md)
 - [The basket index](basket-index.md)
 - [Decoding baskets](basket-decoding.md)
 - [A lazy `ak.Array` of 1,000 fields](lazy-events.md)

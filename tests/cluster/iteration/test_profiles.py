@@ -23,8 +23,8 @@ def test_profile_names_lines_and_functions_while_the_query_runs_and_afterwards(c
 
 
 def test_profile_names_only_branches_that_were_read(client, root):
-    write_file(root / "jets/0.root", seed=1, file_index=0, event_count=50_000)
-    for _ in range(100):  # A query has about ten samples, of which none may fall into a read.
+    write_file(root / "jets/0.root", seed=1, file_index=0, event_count=500_000)
+    for _ in range(10):  # It is possible that no sample of one query falls into a read.
         query = client.submit(analyses.count_jets, "jets/0.root", chunk_size=100)
         query.result()
         if branches := query.get_profile().branches:
