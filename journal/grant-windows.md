@@ -65,5 +65,14 @@ direction means anything:
 | Age of views, median | 26 s | 11 s |
 | Stopping | 793 in 40 s | All in 30 s |
 
-In the state machine alone, a submission into a burst takes 3 ms. The rest is the running jobs' share of the time that the burst lasts:
+On an idle 32-core machine, with 300 queries on 300 workers of eight slots, alternating. One run of the older code did not end within
+60 s. The newer code shared the machine with a burst of 1,000 queries on three masters, whose submissions **had not ended after 95 s** in any run.
+
+| 300 queries | Before | After |
+| --- | --- | --- |
+| Submitting | 29, 31 s | 20, 19, 21 s |
+| The leader's CPU per query meanwhile | 83, 96 ms | 55, 50, 59 ms |
+| Age of views: median; maximum | 3.8, 5.1; 30, 34 s | 6.4, 8.6, 8.0; 11, 11, 12 s |
+
+The target of 5 ms is missed, and the leader is still saturated. In the state machine alone, a submission into a burst takes 3 ms. The rest is the running jobs' share of the time that the burst lasts:
 half of the leader goes to the sites' reports, at 150 jobs per second and site plus one report per grant.
