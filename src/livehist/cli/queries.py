@@ -159,7 +159,8 @@ def print_timeline(client: "Client", query_id: str) -> None:
     )
     bytes_by_origin = {"own node": usage.node_bytes, "own site": usage.site_bytes, "other sites": usage.remote_bytes}
     print_line(f"Read: {', '.join(f'{key} ' + format_quantity(count, 'B') for key, count in bytes_by_origin.items())}")
-    print_line(f"Events: {', '.join(f'{site} {count:,}' for site, count in sorted(info.event_count_by_site.items()))}")
+    if counts := sorted(info.event_count_by_site.items()):
+        print_line(f"Events: {', '.join(f'{site} {count:,}' for site, count in counts)}")
     print_line(f"\n{query.get_time_breakdown()}")
 
 

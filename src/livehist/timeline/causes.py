@@ -55,14 +55,14 @@ class CauseFinder:
         parts = self._divide_time(worker).items()
         excess_seconds, cause = max((seconds - self._medians.get(cause, 0.0), cause) for cause, seconds in parts)
         if worker.is_lost:
-            return "fell silent or restarted", max(0.0, excess_seconds)
+            return "was drained, lost or restarted", max(0.0, excess_seconds)
         if excess_seconds <= 0:
             return NO_CAUSE, 0.0
         has_long_run = worker.record.longest_run_seconds - self._longest_run_seconds > excess_seconds / 2
         if cause in (_MORE_CPU, _GAPS) and has_long_run:  # The other slots of a worker are idle meanwhile.
             cause = "had a long chunk"
         elif cause in (_LATE_START, _MORE_EVENTS, _GAPS) and self._has_lost_workers:
-            cause += ", and other workers were lost"
+            cause += ", and other workers left"
         elif cause in (_LATE_START, _MORE_EVENTS, _GAPS) and worker.record.speculative_chunk_count:
             cause = "repeated the chunks of a slow worker"
         return cause, excess_seconds
