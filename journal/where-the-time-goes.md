@@ -128,3 +128,24 @@ Those shares overlap: start-up is partly CPU time, and a query also waits for by
   the most data, and had waited 3 to 4 s for bytes from other nodes.
 - **The slowest trials had a large result or a costly chunk.** Of 3.6 s for 22 MB, 2.2 to 2.5 s followed the last chunk.
 - **Fresh pages are the largest single cost.** Zeroing them took 16% of one worker's busy time in `perf` samples.
+
+## 53a12d52: full size on twelve workers, alternating with the release
+
+Replicas are now chosen by finish times, and calls read at most 128 MiB instead of 256. On a third set of machines, the bare loop ran at 352 to 480 MB/s per core, and its
+limit for all bytes was 155 s before the queries and 160 s after them. All nodes were restarted before each query of a quarter, so each was a default client's first. Every view was checked and right.
+
+| Query | 94c0d2c | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Disks delivered | Cause of the last workers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A quarter | 75.4 | 52.3 | 39.1; 1.34 | 50.4, 51.5, 51.5 | 80, 11, 0, 6, 1, 1% | 165 of 205 GB | More events |
+| | 78.5 | 56.9 | 39.1; 1.45 | 53.2, 56.2, 56.2 | 77, 14, 0, 6, 1, 2% | 116 GB | More CPU time per event |
+| | 79.7 | 59.6 | 39.1; 1.52 | 54.2, 58.8, 58.8 | 75, 14, 0, 6, 1, 4% | 124 GB | More CPU time per event |
+| All bytes | Not repeated | **263** | 155; **1.70** | 251.0, 262.9, 262.9 | 83, 6, 0, 7, 1, 2% | 738 of 819 GB | More CPU time per event |
+
+A quarter is 1.3 to 1.4 times as fast as with the release. The first view took 2.6 to 3.0 s, against 5.9 to 7.2, and views were at most 3.9 s apart. The first
+query's delay at the client was gone. Registration took 163 s against the release's 124, once each; that was not investigated.
+
+**The waiting has gone, but all bytes became slower: 1.70 times the limit, after 1.27 at e8b47a4e.** Those are single runs on different machines, but the profile changed too. The calls doubled
+to 6,400, and their CPU time rose from 2,169 to 2,670 s. In ten seconds of `perf` samples early in a further query, the interpreter had 36% and zstd 26%, against 25% and 47% before. Each call pays for 400
+branches, so the halved calls are the likely cause. No run has isolated that; [on one machine](call-sizes.md), the smaller calls had cost nothing. The daemon's share rose from 4% to 7%.
+
+What stands in the way now is the cost per branch and call. The next experiment is both call sizes, alternately, on such workers. Slow disks and faults were not repeated, and no run had more than twelve workers at full size.
