@@ -148,4 +148,28 @@ query's delay at the client was gone. Registration took 163 s against the releas
 to 6,400, and their CPU time rose from 2,169 to 2,670 s. In ten seconds of `perf` samples early in a further query, the interpreter had 36% and zstd 26%, against 25% and 47% before. Each call pays for 400
 branches, so the halved calls are the likely cause. No run has isolated that; [on one machine](call-sizes.md), the smaller calls had cost nothing. The daemon's share rose from 4% to 7%.
 
-What stands in the way now is the cost per branch and call. The next experiment is both call sizes, alternately, on such workers. Slow disks and faults were not repeated, and no run had more than twelve workers at full size.
+What stands in the way now is the cost per branch and call. The size has since become 192 MiB, which has not run on such workers; the next experiment is to alternate the sizes there. Slow disks and faults were not repeated, and no run had more than twelve workers at full size.
+
+## d38844b7: open traffic on 60 workers
+
+The same command and arrivals as at e5e7ffa7, once, on other machines. **Again all 267 queries that were not cancelled completed, with right answers.** The queries needed 11% less
+CPU time here, so a gain of that size may be the machines'.
+
+| Queries | Count | Median | p95 | p99 or slowest | At e5e7ffa7 |
+| --- | --- | --- | --- | --- | --- |
+| Trials of up to 30 files | 150 | 0.44 | 1.8 | 2.7 | 0.58, 2.8, 3.6 |
+| Scans of whole data sets | 33 | 1.3 | 8.8 | 10.6 | 1.7, 8.6, 11.5 |
+| The burst of six `combinatorics` | 6 | 14.7 | | 16.1 | 17.1, slowest 17.9 |
+| All that were not to be cancelled | 257 | 0.71 | 10.6 | 26.1 | 0.90, 10.9, 25.8 |
+
+The limit of a trial is about 0.1 s of round trips; the queries' CPU time was 22% of the slots' time. The mean worker spent 22% computing, 16% in the kernel, 11% sending and merging, 3% stolen,
+2% waiting within chunks and 45% without chunks. Start-up was 34% of the trials' slot time.
+
+| The slowest of its kind | Time | Last chunk ends: half, 90%, last | Up to the 90%, for all queries: computing, kernel, sending, stolen, waiting | Cause of the last worker |
+| --- | --- | --- | --- | --- |
+| A trial | 5.6 | 0.35, 1.2, 5.3 | 40, 27, 27, 5, 2% | It got a further chunk 3.7 s late. |
+| A whole data set: `medium` on 500 files, among the first arrivals | 33.3 | 2.1, 22.0, 33.0 | 39, 27, 24, 7, 3% | It waited 30 s for bytes from other nodes. |
+| Of the burst | 16.1 | 11.6, 12.3, 15.6 | 35, 32, 18, 7, 7% | It ran other queries. |
+
+**The tail of whole data sets has not improved.** The slowest query needed only 22 s of CPU time on 60 workers, but its workers waited 180 s for bytes, and it had the run's longest gap between views, 6.3 s. Its three
+last workers were at the site with the most data, and all caches were still empty. In such periods, the daemons and interrupts take a quarter of every core. Reads between busy one-core workers are what stands in the way.
