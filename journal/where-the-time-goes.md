@@ -131,7 +131,7 @@ Those shares overlap: start-up is partly CPU time, and a query also waits for by
 
 ## 53a12d52: full size on twelve workers, alternating with the release
 
-Replicas are now chosen by finish times, and calls read at most 128 MiB instead of 256. On a third set of machines, the bare loop ran at 352 to 480 MB/s per core, and its
+Replicas are now chosen by finish times, and subchunks have at most 128 MiB instead of 256. On a third set of machines, the bare loop ran at 352 to 480 MB/s per core, and its
 limit for all bytes was 155 s before the queries and 160 s after them. All nodes were restarted before each query of a quarter, so each was a default client's first. Every view was checked and right.
 
 | Query | 94c0d2c | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Disks delivered | Cause of the last workers |
@@ -148,7 +148,7 @@ query's delay at the client was gone. Registration took 163 s against the releas
 to 6,400, and their CPU time rose from 2,169 to 2,670 s. In ten seconds of `perf` samples early in a further query, the interpreter had 36% and zstd 26%, against 25% and 47% before. Each call pays for 400
 branches, so the halved calls are the likely cause. No run has isolated that; [on one machine](call-sizes.md), the smaller calls had cost nothing. The daemon's share rose from 4% to 7%.
 
-What stands in the way now is the cost per branch and call. The size has since become 192 MiB, which has not run on such workers; the next experiment is to alternate the sizes there. Slow disks and faults were not repeated, and no run had more than twelve workers at full size.
+What stands in the way now is the cost per branch and call. The next experiment is both subchunk sizes, alternately, on such workers. Slow disks and faults were not repeated, and no run had more than twelve workers at full size.
 
 ## d38844b7: open traffic on 60 workers
 
