@@ -497,3 +497,43 @@ At ea5baec, 99,998 of 100,000 seeds passed. Seed 66139 found [a stale refusal](b
 seed 92185 the simulator started one host twice. A later, partial sweep found [a late failure](bugs/bug-unstartable_query_fails_late.md) with seed 2398.
 On the source of bba71e8, 99,999 of 100,000 passed, in two runs. Seed 78871 found [a chunk that waited for an avoided site](bugs/bug-failed_chunk_waits_for_avoided_site.md).
 On the final source of the master, scheduler and sub-master, the first 35,000 seeds passed. The first 5,000 of those preceded a change of the workers, 4c9d662.
+
+## Subchunks, merge processes, pools and reuse
+
+A model that did not write the code ran these checks, on three masters, three sites and eight workers. Several runs shared 13 cores with
+other work. "Standard" is the earlier load script, unchanged, and "merges" is that script with faults during merges among workers.
+"Features" extends it to the default `chunk_size`: chunks divided by time and bytes, columns, sparse 22 MB arrays, tables of 1,098 histograms,
+skims, cached steps, `reuse=True`, `on_error="skip"`, killed merge processes, and pool workers that come and go. Its runs used different
+subsets of these. Every view was compared with numpy, and complete results other than skims with `run_local(splits=)`.
+
+**No view was wrong, no coverage went down, and no saved chunk ran again.** Most runs failed the limit of 5 s between views.
+
+| Commit | Run | Faults | Views | Maximum lag (s) | Gaps over 5 s (longest) | Load average | Other failures |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5501608c | Standard | 29 | 840 | 1.5 | 5 (7.1 s) | 39 | **Four daemons exited** with their fork server |
+| 5501608c | Merges | 48 | 441 | 0.2 | 0 | 38 | **One daemon exited** likewise |
+| 5501608c | Features, seed 1 | 26 | 1,052 | 1.6 | 4 (5.7 s) | 52 | **Two daemons exited. A query failed** after two kills of the leader's merge processes. |
+| 5501608c | Features, seed 2 | 66 | 874 | 0.9 | 14 (11.2 s) | 50 | The analysis's file was edited by mistake during the run, so submissions were refused after 147 s. |
+| 5501608c | Features, seed 3 | 44 | 1,376 | 4.5 | 17 (11.7 s) | 40 | |
+| d6f11a1d | Standard | 29 | 853 | 1.1 | 4 (7.2 s) | 28 | |
+| d6f11a1d | Features, seed 4 | 111 | 1,186 | 4.9 | 32 (9.0 s) | 27 | **Failed** four more rules once results had filled the masters' 1.5 GB disks. Queries ended `incomplete` with that reason. |
+| d6f11a1d | The same with 3 GB disks | 118 | 1,382 | 4.0 | 28 (8.7 s) | 8 | None. Each master had 1,129 MiB of blobs for 1,127 MiB of results, so none leaked. |
+| a3a59b28 | Standard | 26 | 845 | 5.7 | 4 (8.4 s) | 49 | |
+| a3a59b28 | Merges | 36 | 451 | 0.3 | 0 | 50 | |
+| a3a59b28 | Features, seed 3, all analyses, 3 GB disks | 40 | 1,035 | 3.2 | 29 (10.9 s) | 48 | |
+
+d44e4ea9 fixed the exits and the failed query. The fault counts include kills of merge processes that were drawn for a worker, which has none.
+Five of the gaps, of up to 6.5 s, had no fault. A third of the files take 5 s in the slow queries, and they were often not divided.
+
+About 50 kinds of edit to code and shipped files, and about 40 to data, arguments and a running session, were tried against `reuse=True` and `@livehist.cached`.
+
+| Wrong answer at 5501608c | Outcome |
+| --- | --- |
+| A cached step missed the edit of a Python file that it loads by path, or through an alias of `import_module`. | Fixed in 4ce28127 |
+| A script's assignment to a module of the standard library did not reach the executor, as in 0.1.0. | Fixed in d6f11a1d |
+| Both missed the edit of an unshipped file that the analysis opens by its absolute path. | A [documented limit](../docs/user/reuse.md) |
+
+A review of the fault tests since 94c0d2c found one weaker check. The time limit of a cancellation excluded all time in transactions.
+It now does so only in seeds that inject faults of the metadata store.
+
+Not run: several machines, power losses, the 60-worker script, and reads over HTTP or XRootD.
