@@ -56,3 +56,18 @@ That interpreter takes about 150 MB per user, client process and worker. With ni
 [the journal](client-hash-secret.md).
 
 The third copy of each large blob doubles the leader's outgoing traffic for results. Its effect at scale is not measured.
+
+## Published series up to cfeec5f
+
+Seconds, from one client process on an idle machine.
+
+| Series | Commit | Light | Typical | Heavy | Sum | Registration |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 runs each | Baseline, 2d474a2 | 0.46 | 1.99 | 2.32 | 5.07 (4.52 to 5.29) | 3.34 |
+| | cfeec5f | 0.38 | 1.70 | 1.44 | 3.55 (3.09 to 3.69) | 0.29 |
+| 3 runs each | Previous release, 0b0f531 | 0.38 | 1.96 | 1.34 | 3.79 (3.55 to 3.82) | 0.33 |
+| | cfeec5f | 0.37 | 1.52 | 1.25 | 3.11 (3.09 to 3.17) | 0.28 |
+
+The sum is 1.4x as fast as the baseline, and 1.2x as fast as the previous release. At aa02ef6, first runs added 0.7 to 0.8 s.
+
+At 371d4881, with a process per analyst, the sum was 3.65 s (3.62 to 3.68) against 3.42 s (3.33 to 3.57) at 94c0d2c. The difference has not been profiled.
