@@ -8,6 +8,7 @@ from contextlib import closing
 from benchmarks.engines.queries import get_analysis, list_chunk_sizes, tune_garbage_collector
 from benchmarks.reference import add_outputs
 from livehist.events.files import describe_file
+from livehist.events.lazy_events import build_events
 from livehist.events.listing import join_location
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
@@ -38,7 +39,7 @@ def _process_files(root, index_directory, file_count, query, form, chunk_size):
     for file in _iter_claimed_files(file_count):
         with closing(open_source(join_location(root, file.name), file, index_directory)) as source:
             for start, stop in split_file(file, chunk_size):
-                events = _get_reader().open_chunk(source, file, start, stop).build_events({})
+                events = build_events(_get_reader().open_chunk(source, file, start, stop), {})
                 total = add_outputs(total, analysis(events))
     return total
 

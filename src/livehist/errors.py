@@ -1,11 +1,6 @@
 """Exceptions. A `LivehistError` raised by a request handler is raised again, with its class, in the caller."""
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from livehist.model.view import View
+from typing import Any
 
 
 class LivehistError(Exception):
@@ -77,9 +72,9 @@ class QueryCancelledError(LivehistError):
 
 
 class IncompleteResultError(LivehistError):
-    """Some ranges could not be processed. `view` has the outputs of the others and lists the missing ranges."""
+    """Some ranges could not be processed. `view` is the `View` of the others, and lists the missing ranges."""
 
-    def __init__(self, view: View) -> None:
+    def __init__(self, view: Any) -> None:
         super().__init__(view)
         self.view = view
 

@@ -1,6 +1,7 @@
 """The source layout in docs/internals/architecture.md: a package imports only from rows above its own."""
 
 import ast
+import graphlib
 import re
 import subprocess
 import sys
@@ -20,14 +21,14 @@ def read_row_by_package():
 
 
 def iter_imported_names(parent):
-    """Yield the absolute name of every import, including those inside functions, except those for type checking."""
+    """Yield the absolute name of every import, including those inside functions and those for type checking."""
     for node in ast.iter_child_nodes(parent):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
             assert node.level == 0, f"{ast.unparse(node)} is a relative import"
             yield from (f"{node.module}.{alias.name}" for alias in node.names)
-        elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
+        else:
             yield from iter_imported_names(node)
 
 
@@ -62,6 +63,10 @@ def test_packages_import_only_from_rows_above_their_own(imports_by_module):
         and row_by_package[get_package(imported)] >= row_by_package[get_package(module)]
     }
     assert upward_imports == set()
+
+
+def test_modules_have_no_import_cycle(imports_by_module):
+    assert set(graphlib.TopologicalSorter(imports_by_module).static_order()) == imports_by_module.keys()
 
 
 def test_submitting_client_does_not_import_numba():

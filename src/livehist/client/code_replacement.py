@@ -4,8 +4,8 @@ import contextlib
 import math
 import pickle
 import secrets
-from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Mapping
+from typing import Any, Protocol
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -18,12 +18,21 @@ from livehist.model.codec import decode
 from livehist.model.queries import QueryInfo, Status
 from livehist.model.view import View
 
-if TYPE_CHECKING:
-    from livehist.client.query import Query
-
 MIN_SAMPLE_CHUNK_COUNT = 16  # Spread over the data sets, each of which contributes at least one.
 
 Artifacts = Mapping[str, bytes]
+
+
+class QueryHandle(Protocol):
+    """The part of `Query` that this module uses."""
+
+    id: str
+
+    def wait_for_view(self, after_sequence: int = ..., outputs: Any = ...) -> View: ...
+
+    def cancel(self) -> QueryInfo: ...
+
+    def delete(self) -> None: ...
 
 
 def select_sample(view: View) -> BitMap:
@@ -43,7 +52,7 @@ def find_difference(old: Any, new: Any, path: str = "output") -> str | None:
     return None if type(old) is type(new) and pickle.dumps(old) == pickle.dumps(new) else path
 
 
-def _wait_for_sample(query: "Query", version: str) -> View:
+def _wait_for_sample(query: QueryHandle, version: str) -> View:
     view = query.wait_for_view(outputs=[])
     while not view.status.is_final:
         view = query.wait_for_view(view.sequence, outputs=[])
@@ -62,7 +71,13 @@ def _compare_samples(old: View, new: View, chunk_count: int) -> None:
         )
 
 
-def replace_code(query: "Query", connection: LeaderConnection, request: Submit, new_artifacts: Artifacts) -> QueryInfo:
+def replace_code(
+    query: QueryHandle,
+    get_query: Callable[[str], QueryHandle],
+    connection: LeaderConnection,
+    request: Submit,
+    new_artifacts: Artifacts,
+) -> None:
     """Resume `query` with the code of `request`. The two queries that repeat its chunks are deleted afterwards."""
     sample, response = select_sample(query.wait_for_view(outputs=[])), connection.call(GetChunkSpec(query.id, 0))
     spec, old_artifacts = response.get_message(ChunkSpec), decode(response.payload, dict[str, bytes])
@@ -75,9 +90,9 @@ def replace_code(query: "Query", connection: LeaderConnection, request: Submit, 
     )
     with contextlib.ExitStack() as cleanup:
 
-        def start_check(request: Submit, artifacts: Artifacts) -> "Query":
+        def start_check(request: Submit, artifacts: Artifacts) -> QueryHandle:
             request = replace(request, query_id=secrets.token_hex(8), request_id=secrets.token_hex(16))
-            check = query.client.get_query(send_submission(connection, request, {}, artifacts).id)
+            check = get_query(send_submission(connection, request, {}, artifacts).id)
             cleanup.callback(check.delete)
             cleanup.callback(check.cancel)
             return check
@@ -88,4 +103,3 @@ def replace_code(query: "Query", connection: LeaderConnection, request: Submit, 
             new_view = _wait_for_sample(new_check, "new")
             _compare_samples(_wait_for_sample(old_check, "original"), new_view, len(sample))
         connection.call(ControlQuery(query.id, "resume", new_check.id))
-        return query.get_info()

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, Protocol
 
 from livehist.client.code_replacement import replace_code
 from livehist.client.connection import LeaderConnection, run_in_thread
@@ -44,16 +44,13 @@ from livehist.model.client_messages import (
 )
 from livehist.model.codec import decode
 from livehist.model.derived_messages import ListQueryFiles
-from livehist.model.files import FileRecord
+from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 from livehist.model.profiles import Profile
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.time_breakdown import GetTimeBreakdown, TimeBreakdown, TimeBreakdownReply
 from livehist.model.view import MissingRange, View, list_missing_ranges
 from livehist.transport.interface import Response
-
-if TYPE_CHECKING:
-    from livehist.client.client import Client
 
 # A silent leader is noticed only when a poll is overdue, so polls are short.
 POLL_SECONDS = 2.0
@@ -93,13 +90,23 @@ def check_result(view: View) -> None:
         raise IncompleteResultError(view)
 
 
+class QueryClient(Protocol):
+    """The methods of `Client` that its queries call."""
+
+    def get_dataset(self, name: str) -> DatasetInfo: ...
+
+    def download_dataset(self, name: str, output_directory: str | os.PathLike[str]) -> list[Path]: ...
+
+    def get_query(self, query_id: str) -> "Query": ...
+
+
 class Query:
     """A query on the cluster, which runs whether or not a client is attached. Thread-safe.
 
     A handle never returns a view that is older than any state that it had seen when the call began.
     """
 
-    def __init__(self, client: "Client", connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
+    def __init__(self, client: QueryClient, connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
         self.id = info.id
         self.client = client
         self._connection = connection
@@ -244,7 +251,8 @@ class Query:
         `environment` and `requirements` of `analysis`, as in `Client.submit`; only the last is inherited.
         """
         if analysis is not None:
-            return replace_code(self, self._connection, *build_submission(analysis, **shipping))
+            replace_code(self, self.client.get_query, self._connection, *build_submission(analysis, **shipping))
+            return self.get_info()
         if shipping:
             raise InvalidRequestError(f"resume takes {', '.join(shipping)} only together with analysis")
         return self._control("resume")

@@ -2,14 +2,13 @@
 
 import contextlib
 import threading
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from typing import Any, NoReturn, Self
 
 import awkward as ak
 import numpy as np
 
 from livehist.errors import InvalidRequestError, ReadError
-from livehist.events import lazy_events
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache.file_cache import FileCache
 from livehist.events.decoding.compression import DECOMPRESSION_ERRORS
@@ -106,9 +105,6 @@ class ChunkColumns:
     def get_form(self, name: str) -> ak.forms.Form:
         """Return the column's form without reading it; an `EmptyForm` if uproot does not know its type."""
         return parse_form(self.get_branch(name).form)
-
-    def build_events(self, metadata: Mapping[str, Any]) -> ak.Array:
-        return lazy_events.build_events(self, metadata)
 
     def open_file(self) -> Any:
         """Return the whole file as an uproot directory or a `ParquetFile`. It is readable until the chunk ends."""

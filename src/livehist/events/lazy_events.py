@@ -4,17 +4,15 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import awkward as ak
 import numpy as np
 from awkward.contents import Content, NumpyArray, RecordArray
 
+from livehist.events.columns import ChunkColumns
 from livehist.events.forms import parse_forms
 from livehist.events.lazy_record import LazyFields, LazyRecord
-
-if TYPE_CHECKING:
-    from livehist.events.columns import ChunkColumns
 
 RECORD_NAME = "LivehistEvents"
 

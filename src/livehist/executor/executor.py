@@ -22,6 +22,7 @@ from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.cached_steps.step_cache import StepCache
 from livehist.errors import LivehistError, ReadError
 from livehist.events.columns import ChunkColumns
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import Source, is_local
 from livehist.executor.call_timing import measure_call_cost
@@ -360,7 +361,7 @@ class Executor:
                 self._status.repetition_count += 1
                 opened_part.close()
                 columns = opened_part.enter_context(self._open_part(spec, position, part, usage))
-            events = columns.build_events(_build_metadata(job, part))
+            events = build_events(columns, _build_metadata(job, part))
             copy_rows = (lambda _: None) if channel is None else functools.partial(copy_table, columns)
             steps = self._steps.intercept_steps(job.code, part, usage)
             with self._input_guard.check_reads(), capture_tables(copy_rows), steps:
@@ -377,7 +378,7 @@ class Executor:
             subrange = msgspec.structs.replace(part, start=start, stop=stop)
             steps = self._steps.intercept_steps(job.code, subrange, usage)
             with self._open_part(spec, position, subrange, usage) as range_columns, steps:
-                return self._loader.analysis(range_columns.build_events(_build_metadata(job, subrange)))
+                return self._loader.analysis(build_events(range_columns, _build_metadata(job, subrange)))
 
         def record_startup(seconds: float) -> None:
             usage.startup_seconds += seconds

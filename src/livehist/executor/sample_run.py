@@ -19,6 +19,7 @@ from livehist.derived_files.row_tables import Table
 from livehist.events.formats.interface import SourceFile
 from livehist.events.formats.parser import build_index
 from livehist.events.index.store import encode_record
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.executor.run_sum import RunSum
 from livehist.executor.sources import MemorySource
@@ -62,7 +63,7 @@ class SampleRun:
         snapshot.add_values([lambda: analysis, {"list": []}], StateOrigin.CLIENT)
         snapshot.origins |= dict.fromkeys(create_process_records(), StateOrigin.MODULE)
         for index in range(chunk_count):
-            events = reader.open_chunk(source, file, 0, _EVENT_COUNT).build_events({})
+            events = build_events(reader.open_chunk(source, file, 0, _EVENT_COUNT), {})
             total.add_chunk(Chunk(index, index, "sample", file, 0, _EVENT_COUNT, has_moments=True), analysis(events))
             snapshot.list_changed_records()
         total.finish_partial(None).encode(dense=True)

@@ -5,6 +5,7 @@ from typing import Any
 
 from livehist.errors import OutputError
 from livehist.model.client_messages import OutputSelection
+from livehist.outputs.conversion.indexed_lists import match_lists
 from livehist.outputs.conversion.results import build_value
 from livehist.outputs.conversion.values import convert_value
 from livehist.outputs.limits import MAX_OUTPUT_BYTES
@@ -48,17 +49,23 @@ class Outputs:
     def check_merge(self, other: "Outputs") -> None:
         """Raise the `OutputError` that `merge` would raise, without reading bin contents or changing anything."""
         if other.root is not None:
-            self._compute_merged_size(other.root)
+            self._prepare_merge(other.root)
 
     def _merge_root(self, source: AnyNode) -> None:
-        self._size = self._compute_merged_size(source)
-        self.root = merge_nodes(self.root or NoneNode(), source)
+        target, source, self._size = self._prepare_merge(source)
+        self.root = merge_nodes(target, source)
         self._byte_count = self._entry_count = None
 
-    def _compute_merged_size(self, source: AnyNode) -> int:
+    def _prepare_merge(self, source: AnyNode) -> tuple[AnyNode, AnyNode, int]:
+        """Return the two nodes to merge, and the size of their sum."""
         target = self.root or NoneNode()
         try:
-            size = self._size + check_nodes(target, source)
+            try:
+                size = self._size + check_nodes(target, source)
+            except OutputError:  # Matching the lists first would double the time for all other outputs.
+                target = match_lists(target, source)
+                source = match_lists(source, target)
+                size = target.get_size() + check_nodes(target, source)
         except OutputError as error:
             raise prefix_error(error, ()) from None
         if size > MAX_OUTPUT_BYTES:
@@ -66,7 +73,7 @@ class Outputs:
                 f"{_name_largest_output(target, source)} is the largest of outputs that total {size:,} bytes; "
                 f"the limit is {MAX_OUTPUT_BYTES:,} bytes"
             )
-        return size
+        return target, source, size
 
     def copy(self) -> "Outputs":
         return Outputs(self.root and self.root.copy())

@@ -6,7 +6,7 @@ import json
 import threading
 import time
 import urllib.parse
-from typing import Any
+from typing import Any, cast
 from weakref import WeakValueDictionary
 
 import anywidget
@@ -15,6 +15,7 @@ import traitlets
 from IPython.core.getipython import get_ipython
 from IPython.display import DisplayHandle, display
 
+from livehist.client.client import Client
 from livehist.client.query import Query
 from livehist.web.assets import bundle_script, read_asset
 from livehist.web.protocol import Topic
@@ -33,8 +34,8 @@ def _forward_command(message: dict[str, Any]) -> None:
         feed.handle_command(data["text"])
 
 
-def _explain_reattachment(query: Query) -> str:
-    if query.client.has_temporary_cluster:
+def _explain_reattachment(client: Client, query: Query) -> str:
+    if client.has_temporary_cluster:
         return (
             "If the kernel has ended, so has its LocalCluster, with this query: submit it again. "
             "A LocalCluster with a state_directory keeps its queries."
@@ -63,8 +64,8 @@ class QueryWidget(anywidget.AnyWidget):
     error = traitlets.Unicode().tag(sync=True)
 
     def __init__(self, query: Query, compare: Query | None) -> None:
-        self._query = query
-        self._feed = QueryFeed(query.client, query.id, self._publish_message, includes_hidden_plots=True)
+        self._query, client = query, cast(Client, query.client)
+        self._feed = QueryFeed(client, query.id, self._publish_message, includes_hidden_plots=True)
         self._image_output = DisplayHandle()
         self._image_lock = threading.Lock()
         self._image_key: object = None
@@ -74,14 +75,14 @@ class QueryWidget(anywidget.AnyWidget):
         self._is_live = True
         self._shell = get_ipython()
         settings = urllib.parse.quote(json.dumps({"compare": compare.id} if compare else {}))
-        super().__init__(widget_id=widget_id, reattachment_hint=_explain_reattachment(query), settings=settings)
+        super().__init__(widget_id=widget_id, reattachment_hint=_explain_reattachment(client, query), settings=settings)
         self.on_msg(lambda widget, text, buffers: self._feed.handle_command(text))
         _feeds_by_widget_id[widget_id] = self._feed
         comm.get_comm_manager().register_target("livehist", lambda opened, _: opened.on_msg(_forward_command))
         self.observe(lambda _: self._image_requested.set(), "settings")
         self._feed.set_overlay(compare.id if compare else None)
         self._feed.start()
-        query.client.call_before_close(self._close_feed)
+        client.call_before_close(self._close_feed)
         if self._shell is not None:
             self._shell.events.register("post_run_cell", self._show_last_view)
             threading.Thread(target=self._update_images, name="livehist-image", daemon=True).start()

@@ -7,7 +7,7 @@ from coffea.analysis_tools import PackedSelection
 from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 
 from livehist.coffea.nanoevents import build_nanoevents
-from livehist.events.lazy_events import get_chunk_columns
+from livehist.events.lazy_events import build_events, get_chunk_columns
 from livehist.fast_awkward.packed_selection import install_fast_selections
 from livehist.fast_awkward.patches import install_fast_paths
 from tests.event_files import open_chunk, register_file
@@ -49,7 +49,7 @@ def describe_result(array):
 def columns(public_files):
     path = public_files / "nano_dy.root"
     with open_chunk(path, register_file(path), 0, 40) as chunk:
-        yield get_chunk_columns(chunk.build_events({}))
+        yield get_chunk_columns(build_events(chunk, {}))
 
 
 def test_results_equal_coffea(public_files, columns):

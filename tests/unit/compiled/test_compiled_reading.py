@@ -11,6 +11,7 @@ import uproot
 import livehist
 from livehist.events.columns import ChunkColumns
 from livehist.events.files import describe_file
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from livehist.testing.generator import write_file
@@ -32,7 +33,7 @@ def sum_values(events):
 def open_events(path):
     file = describe_file(str(path), path.name, "Events", None)
     with closing(open_source(str(path), file, None)) as source:
-        yield EventReader().open_chunk(source, file, 10, file.entry_count).build_events({})
+        yield build_events(EventReader().open_chunk(source, file, 10, file.entry_count), {})
 
 
 @pytest.fixture

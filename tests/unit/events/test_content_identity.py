@@ -18,6 +18,7 @@ from livehist.events.backends.interface import get_backend
 from livehist.events.backends.local import LocalFile
 from livehist.events.files import scan_file
 from livehist.events.identity import have_conflict
+from livehist.events.lazy_events import build_events
 from livehist.events.run_sums import sum_runs
 from livehist.model.catalog_messages import ScanDepth
 from tests.event_files import invert_byte, open_chunk, read_column
@@ -67,7 +68,7 @@ def test_corrupt_runs_tree_is_detected(tmp_path, scan, constant_stamp):
         open_chunk(path, record, index_directory=str(tmp_path / "index")) as columns,
         pytest.raises(ReadError, match="differ from their checksums"),
     ):
-        sum_runs(columns.build_events({}))
+        sum_runs(build_events(columns, {}))
 
 
 def test_verification_after_chmod_accepts_an_unhashed_file(tmp_path, scan):

@@ -10,6 +10,7 @@ import uproot
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.cache.lru_cache import LruCache
 from livehist.events.decoding import compression
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import (
@@ -122,7 +123,7 @@ def test_corrupt_basket_names_the_file_and_branch(tmp_path, codec, damaged_part)
     key_offset, payload_offset = locate_basket(path, "Muon_pt")
     invert_byte(path, {"key": key_offset + 14, "header": payload_offset, "frame": payload_offset + 10}[damaged_part])
     with open_chunk(path, register_file(path)) as chunk:
-        events = chunk.build_events({})
+        events = build_events(chunk, {})
         with pytest.raises(ReadError, match=r"'Muon_pt' of sample\.root is corrupt") as raised:
             hasattr(events, "Muon_pt")
         assert ak.array_equal(events.Muon_charge, COLUMNS.Muon_charge)
@@ -156,7 +157,7 @@ def test_parquet_nulls_and_nested_columns(tmp_path, extensionarray):
     rows = [{"x": None if row == 3 else row, "x.y": [row], "jets": [{"pt": row}] * (row % 3)} for row in range(20)]
     ak.to_parquet(rows, path := tmp_path / "a.parquet", row_group_size=7, extensionarray=extensionarray)
     with open_chunk(path, register_file(path), 2, 16) as chunk:
-        assert chunk.build_events({}).tolist() == rows[2:16]
+        assert build_events(chunk, {}).tolist() == rows[2:16]
         with pytest.raises(InvalidRequestError, match="missing values"):
             chunk.read_buffers(["x"])
     with open_chunk(path, register_file(path), 4, 9) as chunk:
@@ -204,7 +205,7 @@ def test_files_with_different_branches_through_a_cache_smaller_than_one_index(tm
     monkeypatch.setattr("livehist.events.cache.file_cache.INDEX_CACHE_BYTES", 100)
     reader = EventReader()
     chunks = [reader.open_chunk(source, record, 990, 1010) for source, record in files * 2]
-    assert [chunk.build_events({}).tolist() for chunk in chunks] == [array[990:1010].tolist() for array in arrays * 2]
+    assert [build_events(chunk, {}).tolist() for chunk in chunks] == [array[990:1010].tolist() for array in arrays * 2]
     assert chunks[0].schema_key == chunks[2].schema_key != chunks[1].schema_key
 
 

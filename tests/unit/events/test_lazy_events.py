@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from livehist.events.forms import BranchNotFoundError
-from livehist.events.lazy_events import get_chunk_columns
+from livehist.events.lazy_events import build_events, get_chunk_columns
 from tests.event_files import build_columns, open_chunk, register_file, write_ttree
 
 START, STOP = 980, 1030
@@ -85,7 +85,7 @@ def chunk(path):
 
 @pytest.fixture
 def events(chunk):
-    return chunk.build_events(METADATA)
+    return build_events(chunk, METADATA)
 
 
 @pytest.fixture
@@ -170,7 +170,7 @@ def test_columns_are_freed_without_the_garbage_collector(path, request):
     request.addfinalizer(gc.enable)
     gc.disable()
     with open_chunk(path, register_file(path), START, STOP) as chunk:
-        events = chunk.build_events(METADATA)
+        events = build_events(chunk, METADATA)
         events["new"] = ak.sum(events[MASK].Muon_pt)
         reference = weakref.ref(events.Muon_pt.layout)
     del chunk, events

@@ -11,6 +11,7 @@ import uproot
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.files import describe_file
 from livehist.events.index.schema import Layout
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import invert_byte
@@ -75,7 +76,7 @@ def test_numeric_branches_are_read_without_uproot(public_files, tmp_path, monkey
         monkeypatch.delattr(uproot, "ReadOnlyFile")
         chunk = open_chunk(2, 9)
         assert chunk.get_branch(branch_name).layout is layout
-        assert len(chunk.build_events({})[branch_name]) == 7
+        assert len(build_events(chunk, {})[branch_name]) == 7
 
 
 def test_only_the_highest_cycle_is_read_unless_one_is_named(public_files):

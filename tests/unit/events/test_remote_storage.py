@@ -20,6 +20,7 @@ from livehist.events.backends import retries
 from livehist.events.backends.byte_ranges import assemble_ranges, coalesce_ranges
 from livehist.events.backends.credentials import allow_bearer_token
 from livehist.events.backends.interface import get_backend
+from livehist.events.lazy_events import build_events
 from livehist.events.listing import expand_url, join_location, list_files
 from livehist.file_service.scanner import run_task
 from livehist.file_service.scanner_pool import DescribeTask, ListTask
@@ -79,7 +80,7 @@ def test_url_is_a_replica_of_the_local_file(server, write_file):
     path, url = publish_file(server, write_file)
     record = register_file(path)
     with open_chunk(url, record, 900, 1100) as chunk:
-        assert chunk.build_events({}).tolist() == COLUMNS[900:1100].tolist()
+        assert build_events(chunk, {}).tolist() == COLUMNS[900:1100].tolist()
     assert register_file(url).fingerprint == record.fingerprint
 
 

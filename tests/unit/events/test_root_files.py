@@ -17,6 +17,7 @@ from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.files import describe_file
 from livehist.events.index.file_index import FileIndex, IndexBuilder
 from livehist.events.index.store import IndexStore, decode_record, encode_record
+from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from tests.event_files import RecordingSource, invert_byte, open_chunk, read_column, register_file
@@ -140,7 +141,7 @@ def test_branch_has_its_declared_type(file_name, type_by_name):
 def related_events():
     path = DIRECTORY / "relations.root"
     with open_chunk(path, register_file(path), start=1) as chunk:
-        yield chunk.build_events({})
+        yield build_events(chunk, {})
 
 
 @pytest.mark.parametrize("name", EXPECTED["relations"])
@@ -161,7 +162,7 @@ def test_misaligned_friend_or_unsupported_alias_is_refused(related_events, name,
 def test_friend_in_another_file_is_refused_by_name():
     path = DIRECTORY / "external_friend.root"
     with open_chunk(path, register_file(path)) as chunk:
-        events = chunk.build_events({})
+        events = build_events(chunk, {})
         events["y"] = events.x + 1
         assert events[events.x > 9].tolist() == [{"x": 10, "y": 11}]
         for selection in (events, events[events.x > 9]):

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import uproot
 
+from livehist.events.lazy_events import build_events
 from tests.event_files import open_chunk, register_file
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -94,4 +95,4 @@ def test_selection_copies_where_awkward_copies(tmp_path, selection, conversion):
 
     with open_chunk(path, register_file(path)) as chunk:
         eager_events = ak.Array({name: ak.copy(chunk.read_column(name)) for name in columns})
-        assert modify_columns(chunk.build_events({})) == modify_columns(eager_events)
+        assert modify_columns(build_events(chunk, {})) == modify_columns(eager_events)

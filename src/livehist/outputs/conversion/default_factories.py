@@ -5,28 +5,17 @@ Each travels as the value that it gives, unless it is one of `instance_factories
 
 import base64
 from types import FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
+from pyroaring import BitMap
 
-from livehist.outputs.conversion.known_classes import load_class
+# Results that users have pickled name `ValueFactory` in this module.
+from livehist.outputs.conversion.results import INSTANCE_FACTORY_PREFIX, VALUE_FACTORY_PREFIX, ValueFactory
+from livehist.outputs.encoding.partial_codec import PartialFields, encode_partial
 from livehist.outputs.instance_factories import InstanceFactory
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.user_instances import is_histogram_class
-
-_PREFIX = "value:"
-_INSTANCE_PREFIX = "instance:"
-
-
-class ValueFactory(NamedTuple):
-    """Gives a new copy of a value at each call. `text` is the `factory` of a `DictNode`."""
-
-    text: str
-
-    def __call__(self) -> Any:
-        from livehist.outputs.partial import Partial  # That module imports the conversions.
-
-        return Partial.decode(bytearray(base64.b85decode(self.text.removeprefix(_PREFIX)))).outputs.to_user()
 
 
 def _reads_no_state(factory: Any) -> bool:
@@ -51,22 +40,12 @@ def is_constant_default(factory: Any, value: Any) -> bool:
 
 
 def encode_default(node: AnyNode) -> str:
-    from livehist.outputs.partial import Partial
-    from livehist.outputs.tree import Outputs
-
-    outputs = Outputs()
-    outputs.merge(Outputs(node))
-    return _PREFIX + base64.b85encode(b"".join(Partial(outputs=outputs).encode())).decode()
+    buffers = encode_partial(PartialFields(BitMap(), node.copy(), {}, None, {}), dense=False)
+    return VALUE_FACTORY_PREFIX + base64.b85encode(b"".join(buffers)).decode()
 
 
 def get_factory_text(factory: Any) -> str | None:
     """Invert `load_factory`. Return None for a factory that must be called to obtain its value."""
     if isinstance(factory, InstanceFactory) and factory.instance is None:
-        return _INSTANCE_PREFIX + factory.digest
+        return INSTANCE_FACTORY_PREFIX + factory.digest
     return factory.text if isinstance(factory, ValueFactory) else None
-
-
-def load_factory(text: str) -> Any:
-    if text.startswith(_INSTANCE_PREFIX):
-        return InstanceFactory(text.removeprefix(_INSTANCE_PREFIX))
-    return ValueFactory(text) if text.startswith(_PREFIX) else load_class(text)

@@ -1,23 +1,25 @@
 """Converts nodes to the values that users receive. Libraries are imported only on demand."""
 
+import base64
 import functools
 import importlib
 import itertools
 from collections import Counter
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from livehist.errors import OutputError
 from livehist.outputs.conversion.columns import build_column
-from livehist.outputs.conversion.default_factories import load_factory
 from livehist.outputs.conversion.instance_groups import RANKS_KEY, join_state
 from livehist.outputs.conversion.instance_sums import InstanceGroup, sum_groups
 from livehist.outputs.conversion.known_classes import load_class
 from livehist.outputs.conversion.library_items import restore_library_item
 from livehist.outputs.conversion.rankings import build_top_k
+from livehist.outputs.encoding.partial_codec import decode_partial
 from livehist.outputs.encoding.plain import decode_plain
+from livehist.outputs.instance_factories import InstanceFactory
 from livehist.outputs.nodes.base import ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.key_table import KeyTable
@@ -25,6 +27,25 @@ from livehist.outputs.nodes.keys import encode_lookup_key
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, prefix_error
 from livehist.outputs.nodes.ranking import ExtremumNode, TopKNode
 from livehist.outputs.nodes.sets import SetNode
+
+VALUE_FACTORY_PREFIX = "value:"
+INSTANCE_FACTORY_PREFIX = "instance:"
+
+
+class ValueFactory(NamedTuple):
+    """Gives a new copy of a value at each call. `text` is the `factory` of a `DictNode`."""
+
+    text: str
+
+    def __call__(self) -> Any:
+        root = decode_partial(bytearray(base64.b85decode(self.text.removeprefix(VALUE_FACTORY_PREFIX)))).root
+        return build_value(root or NoneNode())
+
+
+def load_factory(text: str) -> Any:
+    if text.startswith(INSTANCE_FACTORY_PREFIX):
+        return InstanceFactory(text.removeprefix(INSTANCE_FACTORY_PREFIX))
+    return ValueFactory(text) if text.startswith(VALUE_FACTORY_PREFIX) else load_class(text)
 
 
 def decode_skeleton(skeleton: bytes) -> Any:

@@ -317,33 +317,16 @@ def _is_identity(node: Node, other: Node) -> bool:
     return isinstance(node, NoneNode)
 
 
-def _match_container(node: Any, other: Node) -> Any:
-    """Return plain lists that `other` shows to be lists of histograms, such as `({}, 0)`, as their sum by index."""
-    is_plain_list = isinstance(node, SequenceNode) and node.container in ("list", "tuple") and node.length
-    if not (is_plain_list and isinstance(other, DictNode) and other.kind == "histogram_list"):
-        return node
-    from livehist.outputs.conversion.values import convert_by_index  # That module imports this one.
-
-    total: AnyNode = NoneNode()
-    for fragment in node.fragments:
-        check_nodes(total, added := convert_by_index(node.container, fragment))
-        total = merge_nodes(total, added)
-    return total
-
-
 def check_nodes(target: Node, source: Node) -> int:
     """Apply `Node.check_merge` to nodes of any two types."""
     if _is_identity(target, source):
         return source.get_size() - target.get_size()
     if _is_identity(source, target):
         return 0
-    if isinstance(source, type(target)):
-        return target.check_merge(source)
-    matched_target, source = _match_container(target, source), _match_container(source, target)
-    if not isinstance(source, type(matched_target)):
+    if not isinstance(source, type(target)):
         check_equal("type", target.describe()["kind"], source.describe()["kind"])
         return 0
-    return int(matched_target.get_size() - target.get_size() + matched_target.check_merge(source))
+    return target.check_merge(source)
 
 
 def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
@@ -351,6 +334,5 @@ def merge_nodes(target: AnyNode, source: Any) -> AnyNode:
     if _is_identity(target, source):
         target = source.copy()
     elif not _is_identity(source, target):
-        target = _match_container(target, source)
-        target.merge(_match_container(source, target))
+        target.merge(source)
     return target
