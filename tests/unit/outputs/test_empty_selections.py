@@ -40,6 +40,8 @@ def convert_to_lists(value):
         lambda rows: Column(np.array([str(row) for row in rows])),
         lambda rows: Column(ak.Array(rows) if rows else np.zeros(0)),
         lambda rows: (fill_by_key(rows), len(rows)),
+        lambda rows: {f"sample {index}": (fill_by_key(rows), len(rows)) for index in range(40)},
+        lambda rows: [[[create_histogram() for _ in rows[:1]] or [None], len(rows)], len(rows)],
         lambda rows: [len(rows), create_histogram().fill(rows[0][:0]) if rows else None],
     ],
 )

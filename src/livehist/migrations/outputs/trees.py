@@ -27,12 +27,12 @@ def _build_dict_node(nodes: dict[str, AnyNode]) -> DictNode:
     return DictNode("dict", "", 0, {entry.key: entry for entry in entries})
 
 
-def expand_bundles(node: AnyNode | None) -> None:
+def _expand_bundles(node: AnyNode | None) -> None:
     """Turn the histograms of each `Bundle` in `node` into entries."""
     if not isinstance(node, DictNode):
         return
     for entry in node.entries.values():
-        expand_bundles(entry.node)
+        _expand_bundles(entry.node)
     bundle: object = node.histograms
     if isinstance(bundle, Bundle):
         node.entries, node.histograms = node.entries | _decode_bundle(bundle).entries, None
@@ -49,7 +49,7 @@ def _decode_bundle(bundle: Bundle) -> DictNode:
         return total.get_slice(start, start := start + length)
 
     node = msgspec.msgpack.decode(bundle.layout, type=DictNode, dec_hook=take_array)
-    expand_bundles(node)
+    _expand_bundles(node)
     _shift_ranks(node, bundle.rank)
     return node
 
@@ -65,7 +65,7 @@ def _shift_ranks(node: AnyNode, offset: int) -> None:
             _shift_ranks(entry.node, offset)
 
 
-def migrate_moments(sums: AnyNode | None) -> AnyNode:
+def _migrate_moments(sums: AnyNode | None) -> AnyNode:
     """Versions 1 and 2 had any sums at the root of the moments, and no mixed paths. So any output may be mixed."""
     nodes: dict[str, AnyNode] = {MIXED_PATHS_KEY: SetNode.from_values("set", [()])}
     if sums is not None:
@@ -73,7 +73,7 @@ def migrate_moments(sums: AnyNode | None) -> AnyNode:
     return _build_dict_node(nodes)
 
 
-def mark_unmeasured_histograms(root: AnyNode, moments: AnyNode | None) -> AnyNode | None:
+def _mark_unmeasured_histograms(root: AnyNode, moments: AnyNode | None) -> AnyNode | None:
     """Before version 4, a `ChunkedHist` had no moments and no mixed path. Return `moments` with the path of each."""
     histograms = ((path, node) for path, node in iter_leaves(root) if isinstance(node, HistogramNode))
     if not (paths := [path for path, node in histograms if node.container == "ChunkedHist"]):
@@ -85,13 +85,13 @@ def mark_unmeasured_histograms(root: AnyNode, moments: AnyNode | None) -> AnyNod
 
 def _migrate_instance(entry: Entry) -> Entry:
     module_name, qualified_name, _ = decode_plain(entry.key)
-    rank, parts = entry.order // ORDERS_PER_RANK, [NoneNode(), migrate_version_1(entry.node, is_attribute=True)]
+    rank, parts = entry.order // ORDERS_PER_RANK, [NoneNode(), _migrate_version_1(entry.node, is_attribute=True)]
     entries = [Entry(encode_plain(index), index, part) for index, part in enumerate(parts)]
     state = DictNode("tuple", "", rank, {item.key: item for item in entries})
     return Entry(encode_plain((module_name, str(qualified_name).rpartition(".")[2], rank)), entry.order, state)
 
 
-def migrate_version_1(node: AnyNode, is_attribute: bool = False) -> AnyNode:
+def _migrate_version_1(node: AnyNode, is_attribute: bool = False) -> AnyNode:
     if is_attribute and isinstance(node, SequenceNode) and node.container == "list":
         return replace(node, container="constant")
     if not isinstance(node, DictNode):
@@ -100,5 +100,22 @@ def migrate_version_1(node: AnyNode, is_attribute: bool = False) -> AnyNode:
         entries = map(_migrate_instance, states.node.entries.values())
         return DictNode("instances", "", node.first_rank, {entry.key: entry for entry in entries})
     for entry in node.entries.values():
-        entry.node = migrate_version_1(entry.node, is_attribute)
+        entry.node = _migrate_version_1(entry.node, is_attribute)
     return node
+
+
+def migrate_trees(version: int, root: AnyNode | None, moments: AnyNode | None) -> tuple[AnyNode | None, AnyNode | None]:
+    """Return the roots of the outputs and of the moments of a partial of format `version`, in the current format."""
+    if version > 4:
+        return root, moments
+    for node, depth in ((root, 0), (moments, -1)):
+        _expand_bundles(node)
+        if node is not None:
+            node.validate(depth)
+    if version == 1 and root is not None:
+        root = _migrate_version_1(root)
+    if version <= 2:
+        moments = _migrate_moments(moments)
+    if version <= 3 and root is not None:
+        moments = _mark_unmeasured_histograms(root, moments)
+    return root, moments

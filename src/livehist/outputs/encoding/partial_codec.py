@@ -14,12 +14,7 @@ from msgspec import Meta, Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
-from livehist.migrations.outputs.trees import (
-    expand_bundles,
-    mark_unmeasured_histograms,
-    migrate_moments,
-    migrate_version_1,
-)
+from livehist.migrations.outputs.trees import migrate_trees
 from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
 from livehist.model.subchunks import INDEX_LIMIT
@@ -277,18 +272,11 @@ def _decode_partial(data: memoryview) -> PartialFields:
     coverage = BitMap.deserialize(header.coverage)
     check_format(not coverage or coverage.max() < INDEX_LIMIT, "chunk index")
     check_format(all(0 <= index < INDEX_LIMIT and index in coverage for index in header.splits), "split chunk")
-    if version <= 4:
-        expand_bundles(header.root)
-        expand_bundles(header.moments_root)
+    if version < FORMAT_VERSION:
+        header.root, header.moments_root = migrate_trees(version, header.root, header.moments_root)
     if header.root is not None:
         header.root.validate(0)
-        if version == 1:
-            header.root = migrate_version_1(header.root)
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
-    if version in (1, 2):
-        header.moments_root = migrate_moments(header.moments_root)
     if header.moments_root is not None:
         header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
-    if version <= 3 and header.root is not None:
-        header.moments_root = mark_unmeasured_histograms(header.root, header.moments_root)
     return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)
