@@ -20,6 +20,16 @@ Each known wrong result or side effect of shipped code got a fix, or a reason wh
 | `np.seterr` in a module that a function imports | [Open](bugs/bug-settings_of_guarded_import_leak_into_later_chunks.md): an import runs once per executor, and each guess at its effect on later chunks made a result depend on the first. It decides which errors are raised. |
 | A credential inside a value that the analysis uses | No fix: the analysis may need it. Keys are often computed, so withholding a dict's items would refuse correct analyses. |
 
+**The known wrong results that concern data** were reviewed again, after registration had learned to use a storage server's checksums.
+
+| Case | Outcome |
+| --- | --- |
+| A rerun that omits a `Snapshot` keeps the old skim. | No fix: [its outputs equal those of a correct analysis](bugs/bug-old_skim_with_short_name_of_sample_kept.md) from which that region was removed. The refusal that was tried stops everyone who reruns one of two regions. |
+| A glob takes a disk that was never mounted for an empty directory. | No fix: [the two are equal in every attribute](bugs/bug-unmounted_root_omitted_from_glob.md). A refusal would stop every glob over a job directory without output, or over a new worker's disk. |
+| An HTTP site of a `LocalCluster` has files beyond its mirror. | No fix: [HTTP has no listing](bugs/bug-glob_omits_files_under_http_root.md). A refusal stops the documented use of an exact mirror, so the registration warns. |
+| Corruption before a file's first hash | No fix: [the corrupt file is a valid one](bugs/bug-corruption_before_first_read.md), and ROOT reads the same values from it. Hashing at submission gave the same wrong sum, and read 100 times as many bytes in a trial. Storage that [verifies its checksums](storage-servers.md) closes the gap from the time at which the file was written. |
+| A background called `data_loose` is drawn as data. | No fix: nothing but the name tells it from `data_mu`. The metadata `is_data` decides where it is given, and no number changes. |
+
 **The coffea runner's differences** were checked for silent ones. [Titles](bugs/bug-branch_title_is_empty.md) were fixed. `maxchunks` stays a number of events: it selects a trial, whose
 sums of weights cover the same events, and programs rely on the documented rule. A missing `typename` parameter raises. A file's UUID is only an identifier.
 
