@@ -118,6 +118,15 @@ def test_conflict_names_its_output_and_changes_nothing(item, message, other_coun
     assert list_contents(total.outputs.to_user()) == expected
 
 
+def test_histogram_in_a_table_and_in_the_entries_is_rounded_once():
+    def create_sum(rank, weight, other_count):
+        histogram = hist.Hist.new.Reg(1, 0, 1).Double().fill(0.5, weight=weight)
+        return transmit_partial(create_partial(create_histograms(other_count) | {"shared": histogram}, rank))
+
+    total = merge_partials([create_sum(0, 1.0, 40), create_sum(1, 2.0**-53, 40), create_sum(2, 2.0**-53, 0)])
+    assert total.outputs.round().to_user()["shared"].sum() == 1 + 2.0**-52
+
+
 def test_histogram_conflicts_with_a_number_in_a_key_table():
     total = transmit_partial(create_partial({"a": create_histograms()}, 0))
     with pytest.raises(OutputError, match=r"output\['a'\]\[39\]: the type"):

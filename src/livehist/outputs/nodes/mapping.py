@@ -250,6 +250,11 @@ class DictNode(Node):
         return self._map_children(lambda node: node.copy())
 
     def round(self) -> Self:
+        """A histogram that is in both `histograms` and `entries` would be rounded twice, so such a dict stays exact."""
+        if (table := self.histograms) and any(
+            table.records[path].schema_index is not None for path in _iter_shared_paths(table, self, b"")
+        ):
+            return self.copy()
         return self._map_children(lambda node: node.round())
 
     def describe(self) -> dict[str, Any]:
