@@ -30,6 +30,20 @@ def wait_for_blob_count(master, pattern, expected_count):
         time.sleep(0.1)
 
 
+def test_new_leader_reuses_an_archived_result(tmp_path):
+    sites = {"cern": tmp_path / "data"}
+    generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)
+    with livehist.LocalCluster(sites, 1, state_directory=tmp_path / "state") as cluster:
+        master, client = next(node for node in cluster.nodes if node.role == "master"), cluster.connect()
+        client.register_dataset("dy", "dy/*.root")
+        for factor in range(7):
+            client.submit(build_analysis(factor, sites["cern"]), DATASETS).result()
+        wait_for_blob_count(master, "archive.*", 2)
+        cluster.restart_node(master.name)
+        view = client.submit(build_analysis(2, sites["cern"]), DATASETS, reuse=True).result()
+        assert (view.outputs["count"], view.info.reused_event_count) == (2 * EVENT_COUNT, EVENT_COUNT)
+
+
 def test_archived_queries_are_listed_read_resumed_and_expired(tmp_path):
     sites, gate_path = {"cern": tmp_path / "data"}, tmp_path / "data" / "gate"
     generate_dataset(sites, "dy", file_count=1, event_count=EVENT_COUNT)

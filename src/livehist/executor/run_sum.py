@@ -26,7 +26,7 @@ class RunSum:
         self._splits: Splits = {}
 
     def add_chunk(self, chunk: Chunk, value: Any) -> None:
-        total = {format_dataset_key(chunk.dataset): value} if self._has_dataset_totals else value
+        total = {format_dataset_key(chunk.dataset, chunk.is_cut): value} if self._has_dataset_totals else value
         self._outputs.add_user(total, chunk.rank)
         self.coverage.add(chunk.index)
         if moments := build_chunk_moments(value, chunk, self._datasets):

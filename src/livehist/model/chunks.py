@@ -31,7 +31,14 @@ from livehist.model.entries import (
 from livehist.model.files import FileRecord
 from livehist.model.joined_files import is_joined, join_small_files, list_file_ranges
 from livehist.model.partitions import PartitionTypes, infer_partition_types
-from livehist.model.sampling import MIN_SAMPLE_CHUNK_COUNT, Integers, compute_positions, sample_chunks, sample_events
+from livehist.model.sampling import (
+    MIN_SAMPLE_CHUNK_COUNT,
+    Integers,
+    compute_positions,
+    count_sampled_events,
+    sample_chunks,
+    sample_events,
+)
 from livehist.model.subchunks import (
     MAX_DEPTH,
     NODE_SHIFT,
@@ -50,8 +57,8 @@ from livehist.model.subchunks import (
 DEFAULT_CHUNK_SIZE = 100_000
 MAX_CHUNK_COUNT = 5_000_000
 # Version 1 shuffles whole files, without regard to their data sets. Up to 2, a sample is spread by chunks, not events.
-# Up to 4, ranks are consecutive, so chunks cannot be divided.
-PLAN_VERSION = 5
+# Up to 4, ranks are consecutive, so chunks cannot be divided. Up to 5, a sample does not take whole chunks.
+PLAN_VERSION = 6
 FIRST_DIVISIBLE_PLAN_VERSION = 5
 FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 4, but the submitter has chosen each file's boundaries as its chunks.
 # The rule of `livehist.executor.splitting`, which also limits a call's bytes in a divisible plan. Version 0 splits a
@@ -69,6 +76,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     also contributes to the errors of scaled views. With `omits_empty_files`, its data set has files without entries,
     and the query lacks the option `empty_files`. The chunk of such a file stands for `empty_file_share` of it.
     A chunk that may exceed `MAX_CALL_BYTES` has the `cluster_boundaries` inside it, at which it is preferably halved.
+    One chunk of a data set `is_cut` if a limit or a sample has shortened it and kept the others whole.
     """
 
     index: int
@@ -84,6 +92,7 @@ class Chunk(Struct, frozen=True, array_like=True, gc=False):
     is_probed: bool = True  # It stands for its data set in the checks of the analysis's state.
     has_failed_slowly: bool = False  # An earlier attempt has waited long for its storage.
     cluster_boundaries: tuple[int, ...] = ()
+    is_cut: bool = False
 
     def list_entries(self) -> range | BitMap:
         """Return the entries of the chunk's events."""
@@ -222,6 +231,21 @@ def _split_files(
     return rows[np.argsort(rows[:, 0], kind="stable")]
 
 
+def _select_chunks(
+    files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int, sample: float | None, version: int
+) -> tuple[Integers, Integers]:
+    """Return the rows of `_split_files` that `sample` keeps, and the one among them that is cut, if any."""
+    rows = _split_files(files, event_counts, chunk_size, version == FIXED_CHUNKS_PLAN_VERSION)
+    if sample is None or not files:
+        return rows, rows[-1:] if version > 5 and files and event_counts[-1] < files[-1].entry_count else rows[:0]
+    if version > 5 and (counts := count_sampled_events(sizes := rows[:, 2] - rows[:, 1], sample)) is not None:
+        rows[:, 2] = rows[:, 1] + counts
+        return rows[counts > 0], rows[(counts > 0) & (counts < sizes)]
+    size = min(chunk_size, math.ceil(sum(event_counts) / MIN_SAMPLE_CHUNK_COUNT))
+    rows = _split_files(files, event_counts, size, version == FIXED_CHUNKS_PLAN_VERSION)
+    return (sample_chunks if version <= 2 else sample_events)(rows, sample), rows[:0]
+
+
 def _apply_selections(rows: Integers, files: Sequence[FileRecord]) -> Integers:
     """Append each chunk's event count to its row. Narrow chunks to their selected entries, and drop the empty ones."""
     rows = np.column_stack([rows, rows[:, 2] - rows[:, 1]])
@@ -312,17 +336,15 @@ class ChunkPlan:
         self._version = version
         self._empty_file_shares: dict[str, float] = {}
         self._datasets_with_omissions: set[str] = set()
-        rows_by_dataset = [np.empty((0, 4), np.int64)]
+        rows_by_dataset, cut_positions = [np.empty((0, 4), np.int64)], list[int]()
         for name in self._dataset_names:
             files, counts = _select_files(files_by_dataset[name], max_events, fraction)
-            if sample is None or not files:
-                rows = _split_files(files, counts, chunk_size, version == FIXED_CHUNKS_PLAN_VERSION)
-            else:
-                size = min(chunk_size, math.ceil(sum(counts) / MIN_SAMPLE_CHUNK_COUNT))
-                select_sample = sample_chunks if version <= 2 else sample_events
-                rows = select_sample(_split_files(files, counts, size, version == FIXED_CHUNKS_PLAN_VERSION), sample)
+            rows, cut_rows = _select_chunks(files, counts, chunk_size, sample, version)
             rows = _apply_selections(rows, files)
             rows = join_small_files(rows, files, chunk_size, MAX_CALL_BYTES) if join_files else rows
+            for file_index, start, stop in cut_rows.tolist():
+                is_cut = (rows[:, 0] == file_index) & (start <= rows[:, 1]) & (rows[:, 1] < stop)
+                cut_positions += (np.flatnonzero(is_cut) + sum(map(len, rows_by_dataset))).tolist()
             rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
             _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
         rows, file_hashes = np.concatenate(rows_by_dataset), _hash_names(self._files)
@@ -334,6 +356,7 @@ class ChunkPlan:
             has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
         self._rows, self._has_moments = rows[self._ranks], (has_moments & (rows[:, 3] > 0))[self._ranks]
         self._probed_indexes = self._select_probed_chunks()
+        self.cut_chunks = to_bitmap(np.flatnonzero(np.isin(self._ranks, cut_positions)))
         self._ranks *= RANKS_PER_CHUNK if version >= FIRST_DIVISIBLE_PLAN_VERSION else 1
         self._subchunk_rows = _SubchunkRows()
         self._needs_narrowing = any(file.friends or file.entries for file in self._files)
@@ -391,7 +414,7 @@ class ChunkPlan:
     def __setstate__(self, state: dict[str, object]) -> None:
         """The plan in a view that an earlier release has pickled lacks some attributes."""
         self.shared_files, self._empty_file_shares, self._probed_indexes = frozenset(), {}, set()
-        self._partition_types, self._has_large_files = defaultdict(PartitionTypes), False
+        self._partition_types, self._has_large_files, self.cut_chunks = defaultdict(PartitionTypes), False, BitMap()
         vars(self).update(state)
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
@@ -408,8 +431,11 @@ class ChunkPlan:
         types = map(self._partition_types.__getitem__, datasets)
         shares = map(self._empty_file_shares.get, datasets, itertools.repeat(1.0))
         probes = map(self._probed_indexes.__contains__, indexes)
-        chunks = map(Chunk, indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares, probes)
-        return list(map(_add_cluster_boundaries, chunks) if self._has_large_files else chunks)
+        fields = indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares, probes
+        chunks = list(map(Chunk, *fields))
+        for position in (indexes.rank(index) - 1 for index in self.cut_chunks & indexes):
+            chunks[position] = replace(chunks[position], is_cut=True)
+        return list(map(_add_cluster_boundaries, chunks)) if self._has_large_files else chunks
 
     def find_chunk(self, index: int) -> Chunk | None:
         """`index` may come from a client."""

@@ -67,6 +67,21 @@ def sample_events(rows: Integers, fraction: float) -> Integers:
     return np.column_stack([rows[indexes, 0], ranges + (rows[indexes, 2] - chunk_stops[indexes])[:, None]])
 
 
+def count_sampled_events(sizes: Integers, fraction: float) -> Integers | None:
+    """Return how many events each chunk gives to a sample of whole chunks, or None if that would have too few.
+
+    One chunk gives only a part, which makes `fraction` exact. Multiples of the golden ratio spread the sample evenly
+    over the chunks of similar `sizes`, and follow no period of the files.
+    """
+    if (event_count := round(fraction * int(sizes.sum()))) < MIN_SAMPLE_CHUNK_COUNT * sizes.max():
+        return None
+    steps = np.arange(1, len(sizes) + 1, dtype=np.uint64) * _GOLDEN_RATIO_STEP
+    order = np.argsort(np.frexp(sizes)[1], kind="stable")[steps.argsort()]
+    counts = np.empty_like(sizes)
+    counts[order] = np.diff(np.minimum(sizes[order].cumsum(), event_count), prepend=0)
+    return counts
+
+
 def compute_positions(rows: Integers, file_hashes: NDArray[np.uint64]) -> NDArray[np.float64]:
     """Shuffle one data set's chunks, and return the fraction of its events that precedes each of them.
 

@@ -10,9 +10,9 @@ from livehist.outputs.tree import Outputs
 MAX_DATASET_COUNT = MIN_TABLE_LENGTH - 1  # More sums that are plain numbers would move into a `KeyTable`.
 
 
-def format_dataset_key(dataset: str) -> str:
-    """It appears in the path of an `OutputError`."""
-    return f"<data set {dataset}>"
+def format_dataset_key(dataset: str, is_cut: bool) -> str:
+    """It appears in the path of an `OutputError`. A chunk that `is_cut` is kept apart, since a full run lacks it."""
+    return f"<cut chunk of {dataset}>" if is_cut else f"<data set {dataset}>"
 
 
 def index_totals(outputs: Outputs) -> dict[str, AnyNode]:
@@ -20,8 +20,8 @@ def index_totals(outputs: Outputs) -> dict[str, AnyNode]:
     return dict(outputs.root.list_items()) if isinstance(outputs.root, DictNode) else {}
 
 
-def wrap_total(dataset: str, node: AnyNode) -> Outputs:
-    root = Outputs.from_user({(key := format_dataset_key(dataset)): None}, 0).root
+def wrap_total(key: str, node: AnyNode) -> Outputs:
+    root = Outputs.from_user({key: None}, 0).root
     assert isinstance(root, DictNode)
     root.entries[encode_lookup_key(key)].node = node
     return Outputs(root)

@@ -85,6 +85,17 @@ def test_repeated_sample_has_the_same_estimates(client):
     assert describe_bits(first.scaled_outputs) == describe_bits(second.scaled_outputs)
 
 
+@pytest.mark.parametrize("limit", [{"sample": 0.301}, {"max_events": 1204}])
+def test_full_run_reuses_the_whole_chunks_of_a_trial(client, limit):
+    submit = functools.partial(client.submit, functools.partial(build_outputs, len(str(limit))), "dy", chunk_size=25)
+    trial = submit(reuse=True, **limit).result()
+    view = submit(reuse=True).result()
+    assert (trial.event_count, view.info.reused_event_count) == (1204, 1200)
+    assert describe_bits(view.outputs) == describe_bits(submit().result().outputs)
+    other_trial = submit(**limit).result()
+    assert (other_trial.coverage, describe_bits(other_trial.outputs)) == (trial.coverage, describe_bits(trial.outputs))
+
+
 def test_derived_data_is_written_again(client):
     views = [client.submit(analyses.write_friend, "dy", reuse=True).result() for _ in range(2)]
     assert "has written derived data" in list_notes(client, views[1])

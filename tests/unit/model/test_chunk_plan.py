@@ -74,6 +74,27 @@ def test_sample_is_spread_over_the_events_of_files_of_any_size():
         assert 600 <= sum(chunk.stop - chunk.start for chunk in plan.chunks if chunk.file is file) <= 1400
 
 
+def test_large_sample_takes_whole_chunks_of_each_size_and_cuts_one():
+    generator = random.Random(3)
+    files = [build_file(f"{index:04}.root", [generator.choice([30, 30, 30, 1000])] * 2) for index in range(2000)]
+    full_ranges = {(chunk.file.name, chunk.start, chunk.stop) for chunk in ChunkPlan({"a": files}, 1000).chunks}
+    plan = ChunkPlan({"a": files}, 1000, sample=0.1)
+    assert [chunk.is_cut for chunk in plan.chunks if (chunk.file.name, chunk.start, chunk.stop) not in full_ranges] == [
+        True
+    ]
+    assert len(plan.cut_chunks) == 1
+    for is_selected in (lambda file: file.entry_count < 1000, lambda file: file.name < "1000"):
+        event_count = sum(chunk.stop - chunk.start for chunk in plan.chunks if is_selected(chunk.file))
+        assert event_count == pytest.approx(
+            0.1 * sum(file.entry_count for file in filter(is_selected, files)), rel=0.04
+        )
+
+
+def test_sample_of_version_6_is_stable():
+    plan = ChunkPlan({"a": [build_file("0.root", [3200])]}, chunk_size=10, sample=0.1)
+    assert [item[2:] for item in plan.list_ranges(plan.all_chunks)[:3]] == [(40, 50), (120, 130), (250, 260)]
+
+
 def test_sample_has_its_fraction_of_the_events_in_disjoint_ranges():
     generator = random.Random(2)
     for _ in range(200):

@@ -22,6 +22,7 @@ from livehist.master.queries.records import (
 )
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.master.queries.user_queries import UserQueries
+from livehist.master.reuse.keys import encode_reuse_index, search_reuse_index
 from livehist.model.client_messages import DeletedQueries, Queries
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.queries import QueryInfo
@@ -77,6 +78,11 @@ class QueryArchive:
     def find_volume_key(self, query_id: str) -> str | None:
         return next((key for key, volume in self._volumes.items() if volume.has_query(query_id)), None)
 
+    def list_reusable_ids(self, user: str, key: bytes) -> list[str]:
+        volumes = sorted(self._volumes.values(), key=lambda volume: -volume.last_submitted_at)
+        matches = ((item, search_reuse_index(item.reuse_index, key)) for item in volumes if user in item.users)
+        return [query_id for volume, query_ids in matches for query_id in filter(volume.has_query, query_ids)]
+
     async def load_blob_names(self) -> None:
         """Return once `blob_names` is exact."""
         while self.blob_names.unloaded_terms_by_key:
@@ -105,7 +111,9 @@ class QueryArchive:
                 volume_blobs.append(await self._blobs.put(ARCHIVE_OWNER, [content]))
             records_blob, names_blob = volume_blobs
             volume = ArchiveVolume.from_infos([query.info for query in queries], records_blob, names_blob)
-            volume = replace(volume, borrowed_blobs_by_user=_list_borrowed_blobs(queries))
+            volume = replace(
+                volume, borrowed_blobs_by_user=_list_borrowed_blobs(queries), reuse_index=encode_reuse_index(queries)
+            )
             key = ARCHIVE_PREFIX + records_blob
             await self._store.commit({key: encode(volume), **deletions})
             self._volumes[key] = volume

@@ -14,7 +14,7 @@ from livehist.model.queries import Code, LogRecord, QueryInfo
 from livehist.model.time_breakdown import TimeBreakdown
 
 RECORD_FORMAT_VERSION = 4
-VOLUME_FORMAT_VERSION = 4
+VOLUME_FORMAT_VERSION = 5
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
 # A release without the archive fails to decode these values as states, instead of deleting the volumes' blobs.
@@ -97,6 +97,7 @@ class ArchiveVolume(Struct, frozen=True):
     readers: list[str] = []  # The users with whom any of its queries is shared.
     slot_seconds_by_user: dict[str, float] = {}
     borrowed_blobs_by_user: dict[str, list[str]] = {}
+    reuse_index: bytes = b""  # From `encode_reuse_index`.
 
     @classmethod
     def from_infos(cls, infos: list[QueryInfo], records_blob: str, names_blob: str) -> Self:

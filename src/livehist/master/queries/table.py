@@ -37,7 +37,7 @@ from livehist.master.queries.shares import is_within_share
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
 from livehist.master.queries.uploads import MIN_UPLOAD_BYTES, Uploads, check_digests
 from livehist.master.queries.user_queries import UserQueries
-from livehist.master.reuse.keys import ReuseIndex, compute_reuse_key
+from livehist.master.reuse.keys import compute_reuse_key, get_reuse_key
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import DeletedQueries, Queries, Submit, UserUsage
 from livehist.model.codec import Buffer, encode
@@ -71,7 +71,6 @@ class QueryTable:
         self._queries_by_user: defaultdict[str, UserQueries] = defaultdict(UserQueries)
         self.archive = QueryArchive(storage, self._queries_by_user)
         self.plans = plans
-        self.reuse_index = ReuseIndex()
         self.inputs = InputResolver(catalog, storage.blobs)
         self._archive_lock = asyncio.Lock()
         self._storage = storage
@@ -112,6 +111,12 @@ class QueryTable:
             if is_change:
                 raise AuthenticationError(f"query {query_id} is shared with user {user!r} for reading only")
         return query
+
+    def list_reusable_ids(self, user: str, key: bytes) -> list[str]:
+        """Return the queries of `user` that may have the reuse key `key`, the newest first and archived ones last."""
+        queries = [query for query in self._queries_by_user[user].queries if query.definition.reuse_key == key]
+        infos = sorted((query.state.info.sort_key for query in filter(get_reuse_key, queries)), reverse=True)
+        return [query_id for _, query_id in infos] + self.archive.list_reusable_ids(user, key) if key else []
 
     def is_running(self, query_id: str) -> bool:
         """Return whether a job of the query may still commit."""
@@ -384,7 +389,6 @@ class QueryTable:
         self.queries[query.id] = query
         query.on_change = self._queries_by_user[query.user].update_query
         query.on_change(query)
-        self.reuse_index.add_query(query.definition.reuse_key, query.id)
         for digest in query.definition.blobs_by_digest:
             self._queries_by_digest.setdefault(digest, {})[query.id] = query
 

@@ -1,15 +1,17 @@
 """The identity of a query's computation, and the queries that have had each."""
 
 import hashlib
+from collections.abc import Iterable
 
-from cachetools import LRUCache
+import numpy as np
 from msgspec.structs import asdict
 
+from livehist.master.queries.records import QUERY_ID_LENGTH
+from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.codec import encode
-from livehist.model.queries import Code, QueryOptions
+from livehist.model.queries import Code, QueryOptions, Status
 
-MAX_KEY_COUNT = 100_000
-MAX_QUERIES_PER_KEY = 8
+_ITEM_BYTES = QUERY_ID_LENGTH // 2
 # These select chunks or tune the scheduling. Every other option counts as changing a chunk's outputs.
 _NEUTRAL_OPTIONS = frozenset(
     {"max_events", "fraction", "sample", "empty_files", "on_error", "reuse", "has_dataset_totals"}
@@ -28,16 +30,19 @@ def compute_reuse_key(user: str, code_key: bytes, code: Code, options: QueryOpti
     return hashlib.sha256(content).digest() if code_key else b""
 
 
-class ReuseIndex:
-    """The IDs outlast the archiving and the deletion of their queries, but not the leader's term."""
+def get_reuse_key(query: StoredQuery) -> bytes:
+    """Return no bytes unless `query` has ended with a result that another may start from."""
+    has_result = query.status.is_final and query.status is not Status.CANCELLED and query.state.coverage
+    return query.definition.reuse_key if has_result else b""
 
-    def __init__(self) -> None:
-        self._query_ids_by_key = LRUCache[bytes, list[str]](MAX_KEY_COUNT)
 
-    def add_query(self, key: bytes, query_id: str) -> None:
-        if key and query_id not in (query_ids := self.list_query_ids(key)):
-            self._query_ids_by_key[key] = [query_id, *query_ids][:MAX_QUERIES_PER_KEY]
+def encode_reuse_index(queries: Iterable[StoredQuery]) -> bytes:
+    """Return the start of the key and the ID of each reusable query, the newest first."""
+    newest_first = sorted(filter(get_reuse_key, queries), key=lambda query: query.state.info.sort_key, reverse=True)
+    return b"".join(get_reuse_key(query)[:_ITEM_BYTES] + bytes.fromhex(query.id) for query in newest_first)
 
-    def list_query_ids(self, key: bytes) -> list[str]:
-        """Return the newest first."""
-        return self._query_ids_by_key.get(key, [])
+
+def search_reuse_index(index: bytes, key: bytes) -> list[str]:
+    """Return the IDs whose key starts like `key`."""
+    keys, query_ids = np.frombuffer(index, f"V{_ITEM_BYTES}").reshape(-1, 2).T
+    return [item.hex() for item in query_ids[keys == np.void(key[:_ITEM_BYTES])].tolist()]

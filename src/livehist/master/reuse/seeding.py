@@ -1,25 +1,28 @@
 """Gives a submitted query, as its first saved outputs, the earlier totals whose chunks it would repeat exactly."""
 
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from livehist.errors import LivehistError, NotFoundError
 from livehist.master.queries.records import QueryState
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.master.queries.total import Total
+from livehist.master.reuse.keys import get_reuse_key
 from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
 from livehist.master.reuse.translation import Extract, translate_totals
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import count_bytes, encode
-from livehist.model.queries import Status
-from livehist.outputs.dataset_totals import MAX_DATASET_COUNT
+from livehist.model.subchunks import select_descendants
+from livehist.outputs.dataset_totals import MAX_DATASET_COUNT, format_dataset_key
 from livehist.tasks import run_gil_bound
 
 MAX_NOTE_COUNT = 10
+MAX_SOURCE_COUNT = 8
 
 
 class _Candidate(NamedTuple):
@@ -27,10 +30,19 @@ class _Candidate(NamedTuple):
     state: QueryState  # That of `source` from which `extract` was derived.
     extract: Extract
     event_count: int
+    datasets: list[str]
+
+
+def _iter_totals(plan: ChunkPlan, coverage: BitMap) -> Iterator[tuple[str, str, BitMap]]:
+    """Yield the key, the data set and the chunks of each total that `has_dataset_totals` keeps apart."""
+    cut_chunks = select_descendants(coverage, plan.cut_chunks)
+    for is_cut, chunks in ((False, coverage - cut_chunks), (True, cut_chunks)):
+        for dataset, group in plan.group_by_dataset(chunks).items():
+            yield from [(format_dataset_key(dataset, is_cut), dataset, group)] if group else ()
 
 
 class _Selection:
-    """Keeps the largest earlier total of each data set, and under the key None the largest one of several."""
+    """Keeps the largest earlier total under each key, and under None the largest one of several."""
 
     def __init__(self, query: StoredQuery, plan: ChunkPlan) -> None:
         self.notes: dict[str | None, str] = {}  # Why the newest total under each key does not fit.
@@ -40,23 +52,25 @@ class _Selection:
 
     def add_source(self, source: StoredQuery, state: QueryState, old_plan: ChunkPlan) -> None:
         coverage, is_keyed = state.coverage, state.info.options.has_dataset_totals
-        chunks_by_dataset = {name: chunks for name, chunks in old_plan.group_by_dataset(coverage).items() if chunks}
-        is_separable = is_keyed or len(chunks_by_dataset) == 1
-        for dataset, chunks in chunks_by_dataset.items() if is_separable else [(None, coverage)]:
+        totals: list[tuple[str | None, list[str], BitMap]]
+        totals = [(key, [dataset], chunks) for key, dataset, chunks in _iter_totals(old_plan, coverage)]
+        if len(totals) > 1 and not is_keyed:
+            totals = [(None, sorted({datasets[0] for _, datasets, _ in totals}), coverage)]
+        for key, datasets, chunks in totals:
             event_count = old_plan.count_events(chunks)
-            if dataset in self._best and event_count <= self._best[dataset].event_count:
+            if key in self._best and event_count <= self._best[key].event_count:
                 continue
             try:
-                for name in chunks_by_dataset if dataset is None else [dataset]:
+                for name in datasets:
                     self._check_metadata(source, name)
-                extract = Extract(0, dataset, is_keyed, chunks, self._matcher.match_chunks(old_plan, chunks))
-                self._best[dataset] = _Candidate(source, state, extract, event_count)
+                extract = Extract(0, key, is_keyed, chunks, self._matcher.match_chunks(old_plan, chunks))
+                self._best[key] = _Candidate(source, state, extract, event_count, datasets)
             except ChunkMismatchError as error:
-                subject = f"query {source.id}" if dataset is None else f"data set {dataset!r} of query {source.id}"
-                self.notes.setdefault(dataset, f"not reused: {subject}: {error}")
+                subject = "query" if key is None else f"{key[1:-1]} of query"
+                self.notes.setdefault(key, f"not reused: {subject} {source.id}: {error}")
 
     def list_candidates(self) -> list[_Candidate]:
-        separate = [item for dataset, item in self._best.items() if dataset is not None]
+        separate = [item for key, item in self._best.items() if key is not None]
         combined = self._best.get(None)
         return [combined] if combined and combined.event_count > _count_events(separate) else separate
 
@@ -98,16 +112,16 @@ class ResultReuse:
         """`query` is not saved yet, and must be saved inside the context. Any obstacle makes it compute everything."""
         with contextlib.ExitStack() as resources:
             if (options := query.state.info.options).reuse:
-                is_keyed = 1 < len(query.definition.datasets) <= MAX_DATASET_COUNT
+                plan = await self._table.load_plan(query.plan_key)
+                is_keyed = 1 < len(query.definition.datasets) + len(plan.cut_chunks) <= MAX_DATASET_COUNT
                 _set_info(query, options=replace(options, has_dataset_totals=is_keyed))
                 try:
-                    await self._seed_query(query, resources)
+                    await self._seed_query(query, plan, resources)
                 except LivehistError as error:
                     query.record_event(f"not reused: {error!s:.300}")
             yield
 
-    async def _seed_query(self, query: StoredQuery, resources: contextlib.ExitStack) -> None:
-        plan = await self._table.load_plan(query.plan_key)
+    async def _seed_query(self, query: StoredQuery, plan: ChunkPlan, resources: contextlib.ExitStack) -> None:
         selection, has_source = _Selection(query, plan), False
         async for source in self._iter_sources(query):
             has_source, state = True, source.state
@@ -124,13 +138,12 @@ class ResultReuse:
             await self._copy_totals(query, plan, candidates, resources)
 
     async def _iter_sources(self, query: StoredQuery) -> AsyncIterator[StoredQuery]:
-        for query_id in self._table.reuse_index.list_query_ids(query.definition.reuse_key):
+        for query_id in self._table.list_reusable_ids(query.user, query.definition.reuse_key)[:MAX_SOURCE_COUNT]:
             try:
                 source = await self._table.get_query(query_id, query.user)
             except NotFoundError:
                 continue
-            has_result = source.status.is_final and source.status is not Status.CANCELLED and source.state.coverage
-            if has_result and source.definition.reuse_key == query.definition.reuse_key:  # `resume` may replace code.
+            if get_reuse_key(source) == query.definition.reuse_key:
                 yield source
 
     async def _load_total(self, source: StoredQuery, state: QueryState) -> Total:
@@ -148,8 +161,7 @@ class ResultReuse:
     ) -> None:
         keeps_moments = _has_equal_moments(query, candidates)
         is_unmeasured = not keeps_moments and any(
-            item.extract.dataset is None or item.event_count < plan.dataset_sizes[item.extract.dataset]
-            for item in candidates
+            item.event_count < sum(map(plan.dataset_sizes.__getitem__, item.datasets)) for item in candidates
         )
         if is_unmeasured and plan.total_event_count < sum(plan.dataset_sizes.values()):
             raise LivehistError("the errors of this query's scaled outputs need other chunks than the earlier query's")
@@ -157,7 +169,7 @@ class ResultReuse:
         handles = [(await self._load_total(source, state)).handle for source, state in states.items()]
         extracts = [item.extract._replace(source_index=list(states).index(item.source)) for item in candidates]
         options = query.state.info.options
-        is_keyed = options.has_dataset_totals and extracts[0].dataset is not None
+        is_keyed = options.has_dataset_totals and extracts[0].key is not None
         results = query.results
         handle = await results.compute(
             query.id, translate_totals, handles, extracts, is_keyed, keeps_moments, is_unmeasured

@@ -7,20 +7,21 @@ from pyroaring import BitMap
 from livehist.master.reuse.matching import ChunkMap
 from livehist.model.client_messages import OutputSelection
 from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY
-from livehist.outputs.dataset_totals import format_dataset_key, index_totals, wrap_total
+from livehist.outputs.dataset_totals import index_totals, wrap_total
+from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.nodes.ranks import map_ranks
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 
 
 class Extract(NamedTuple):
-    """The `chunks` of an earlier total, which has their sum under the key of `dataset` if it `is_keyed`.
+    """The `chunks` of an earlier total, which has their sum under `key` if it `is_keyed`.
 
-    Without a `dataset`, they are the whole total of several data sets.
+    Without a `key`, they are a whole total that would have several.
     """
 
     source_index: int
-    dataset: str | None
+    key: str | None
     is_keyed: bool
     chunks: BitMap
     chunk_map: ChunkMap | None
@@ -36,17 +37,17 @@ def translate_totals(
     sources: list[Partial], extracts: list[Extract], has_dataset_totals: bool, keeps_moments: bool, is_unmeasured: bool
 ) -> Partial:
     """`keeps_moments` requires a single source. With `is_unmeasured`, views of the result are not scaled."""
-    total, totals_by_source = Partial(), dict[int, dict[str, Outputs]]()
-    for source_index, dataset, is_keyed, chunks, chunk_map in extracts:
+    total, totals_by_source = Partial(), dict[int, dict[str, AnyNode]]()
+    for source_index, key, is_keyed, chunks, chunk_map in extracts:
         source = sources[source_index]
         outputs = source.outputs
-        if dataset is not None and is_keyed:
+        if key is not None and is_keyed:
             if source_index not in totals_by_source:
-                totals_by_source[source_index] = {key: Outputs(node) for key, node in index_totals(outputs).items()}
-            outputs = totals_by_source[source_index][format_dataset_key(dataset)]
+                totals_by_source[source_index] = index_totals(outputs)
+            outputs = Outputs(totals_by_source[source_index][key])
         outputs = _translate_outputs(outputs, chunk_map)
-        if dataset is not None and has_dataset_totals and outputs.root is not None:
-            outputs = wrap_total(dataset, outputs.root)
+        if key is not None and has_dataset_totals and outputs.root is not None:
+            outputs = wrap_total(key, outputs.root)
         new_indexes = dict(zip(chunks, chunk_map.map_indexes(chunks) if chunk_map else chunks, strict=True))
         splits = {new_indexes[index]: entries for index, entries in source.splits.items() if index in chunks}
         total.merge(Partial(BitMap(new_indexes.values()), outputs, splits))
