@@ -259,3 +259,6 @@ def _print_status(status: "ClusterStatus") -> None:
         for state, names in (("Lost", site.lost_workers), ("Draining", draining_workers)):
             if names:
                 print_line(f"{state} workers at {site.name}: {', '.join(names)}")
+        for difference in sorted(set(site.version_differences.values())):
+            names = [name for name, item in site.version_differences.items() if item == difference]
+            print_line(f"Workers at {site.name} that get no new queries, with {difference}: {', '.join(names)}")

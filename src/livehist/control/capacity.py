@@ -1,7 +1,9 @@
 """A parent's table of the members at or below one child."""
 
+from collections import Counter
 from collections.abc import Iterator
 
+from livehist.environment.profile import describe_mismatch
 from livehist.model.control_messages import Report
 from livehist.model.members import Member, select_servers
 
@@ -19,7 +21,12 @@ class Capacity:
         self.members_by_root: dict[str, dict[str, Member]] = {}
         self.servers_by_root: dict[str, list[str]] = {}
         self.slots_by_worker: dict[str, int] = {}
+        self.slots_by_profile = Counter[str]()
         self.slot_count = self.active_worker_count = self.column_cache_bytes = 0
+
+    def count_slots(self, profile: str) -> int:
+        """Return the slots that may run a job with the numeric `profile`."""
+        return sum(count for item, count in self.slots_by_profile.items() if not describe_mismatch(item, profile))
 
     def iter_changes(self, report: Report) -> Iterator[tuple[Member | None, Member | None]]:
         """Yield the previous and the current record of each member that `report` adds, changes or removes."""
@@ -48,6 +55,7 @@ class Capacity:
 
     def _update_totals(self, member: Member, sign: int) -> None:
         self.slot_count += sign * member.slot_count
+        self.slots_by_profile += Counter({member.profile: sign * member.slot_count})
         self.active_worker_count += sign * bool(member.slot_count)
         self.column_cache_bytes += sign * member.column_cache_bytes
         for root in set(member.roots):

@@ -97,7 +97,6 @@ class Parent(ABC, Generic[J]):
         self.jobs: dict[str, J] = {}
         self.slot_count = 0
         self._address = address
-        self._profile = profile
         self._sequence = 1  # The number of the directives being prepared.
         self._removal_sequence = 0  # The value of `_sequence` when a silent child was last removed.
         self._job_directives: dict[str, dict[str, JobDirective]] = {}  # By child name, then job ID.
@@ -328,7 +327,6 @@ class Parent(ABC, Generic[J]):
     def _build_handshake(self, report: Report) -> Directive:
         directive = self._build_directive(report, 0.0)
         directive.needs_capacity = True
-        directive.profile = self._profile
         return directive
 
 

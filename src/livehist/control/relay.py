@@ -11,14 +11,11 @@ from livehist import metrics
 from livehist.control.commands import H, Merge
 from livehist.control.job_errors import build_job_failure
 from livehist.control.uplink import Uplink
-from livehist.environment.profile import check_profile
-from livehist.errors import VersionMismatchError
 from livehist.merging.interface import PartialLostError
 from livehist.model.codec import Buffer, count_bytes, decode, encode
-from livehist.model.control_messages import Directive
 from livehist.model.node_messages import ArtifactsPending, GetArtifacts
 from livehist.model.queries import ChunkFailure
-from livehist.tasks import TaskSet, run_in_thread_if_large
+from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
@@ -54,17 +51,6 @@ async def perform_merge(
 def compute_delivery_timeout(content: list[Buffer]) -> float:
     """It starts again while the parent sends no directives either, as when its process is paused."""
     return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DELIVERY_BYTES_PER_SECOND
-
-
-def accept_profile(directive: Directive, profile: dict[str, str], tasks: TaskSet) -> bool:
-    """Stop the node, naming both versions, and return False if the numeric profile of its parent differs."""
-    try:
-        if directive.profile is not None:
-            check_profile(profile, directive.profile, directive.address)
-    except VersionMismatchError as error:
-        tasks.fail(error)
-        return False
-    return True
 
 
 class ArtifactCache:

@@ -4,9 +4,11 @@ import functools
 import importlib.metadata
 import platform
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
+
+from packaging.version import InvalidVersion, Version
 
 from livehist.errors import VersionMismatchError
 
@@ -62,15 +64,74 @@ def get_profile() -> dict[str, str]:
 
 
 def check_profile(local: Mapping[str, str], remote: Mapping[str, str], remote_name: str) -> None:
-    """Raise `VersionMismatchError` unless the node `remote_name` computes the same bits as this one."""
+    """Raise `VersionMismatchError` unless the node `remote_name` has the same profile as this one."""
     if keys := _list_differences(local, remote):
         raise VersionMismatchError(_describe_differences(keys, local, remote, remote_name))
 
 
-def check_query_profile(local: Mapping[str, str], stored: Mapping[str, str], query_id: str) -> None:
-    """Like `check_profile`. A later livehist continues the query by the versions that its plan and options record."""
-    local, stored = ({key: profile[key] for key in profile.keys() - {"livehist"}} for profile in (local, stored))
-    check_profile(local, stored, f"query {query_id}")
+def encode_profile(profile: Mapping[str, str]) -> str:
+    """Return the hashable form that members and jobs carry."""
+    return ",".join(map("=".join, sorted(profile.items())))
+
+
+def decode_profile(encoded: str) -> dict[str, str]:
+    return dict(item.partition("=")[::2] for item in encoded.split(",") if item)
+
+
+@functools.lru_cache(maxsize=1024)
+def describe_mismatch(worker_profile: str, query_profile: str) -> str:
+    """Return why a worker cannot run a query, or "" if it can. Both profiles are encoded.
+
+    A later livehist continues a query by the versions that its plan and options record.
+    """
+    worker, query = decode_profile(worker_profile), decode_profile(query_profile)
+    keys = _list_differences(query, worker) if worker and query else set()
+    with suppress(KeyError, InvalidVersion):
+        if Version(worker["livehist"]) >= Version(query["livehist"]):
+            keys.discard("livehist")
+    return _list_versions(keys, query, worker)
+
+
+def explain_unmatched_query(worker_profiles: Collection[str], query_profile: str) -> str:
+    """Return the difference and the remedy if there are `worker_profiles`, and none of them can run the query."""
+    mismatches = [describe_mismatch(item, query_profile) for item in sorted(worker_profiles)]
+    if not (mismatches and all(mismatches)):
+        return ""
+    return (
+        f"no worker has the numeric profile of the query: the closest have {min(mismatches, key=len)}; "
+        "submit the query again, or resume it once a worker with the expected versions is attached"
+    )
+
+
+def select_release(profile: Mapping[str, str]) -> dict[str, str]:
+    """Return the part of `profile` in which all masters and clients must agree."""
+    return {key: value for key, value in profile.items() if key == "livehist"}
+
+
+def choose_query_profile(slots_by_profile: Mapping[str, int], master_profile: Mapping[str, str]) -> dict[str, str]:
+    """Return the workers' profile that the most slots can run, with the livehist version of the masters and clients."""
+    release = select_release(master_profile)
+
+    profiles = sorted(slots_by_profile, key=lambda item: (-slots_by_profile[item], item))
+
+    def count_slots(profile: Mapping[str, str]) -> int:
+        return sum(slots_by_profile[item] for item in profiles if not describe_mismatch(item, encode_profile(profile)))
+
+    def add_optional_packages(profile: dict[str, str]) -> dict[str, str]:
+        """Otherwise two versions of such a package would both match."""
+        for item in profiles:
+            if not describe_mismatch(item, encode_profile(profile)):
+                profile = decode_profile(item) | profile
+        return profile
+
+    candidates = [dict(master_profile), *(decode_profile(item) | release for item in profiles if item)]
+    return max(map(add_optional_packages, candidates), key=count_slots)
+
+
+def list_other_versions(profile: Mapping[str, str]) -> dict[str, str]:
+    """Return the versions of Python and of the required libraries in which `profile` differs from this installation."""
+    keys = _list_differences(get_profile(), profile).difference(["livehist", *_PLATFORM_KEYS, *_OPTIONAL_PACKAGES])
+    return {key: profile[key] for key in sorted(keys & profile.keys())}
 
 
 def list_client_differences(local: Mapping[str, str], client: Mapping[str, str]) -> set[str]:
@@ -109,8 +170,13 @@ def _list_differences(local: Mapping[str, str], remote: Mapping[str, str]) -> se
 def _describe_differences(
     keys: Iterable[str], local: Mapping[str, str], remote: Mapping[str, str], remote_name: str
 ) -> str:
-    differences = [f"{key} {remote.get(key, 'absent')} (expected {local.get(key, 'absent')})" for key in sorted(keys)]
-    return f"the numeric profile of {remote_name} differs: it has {', '.join(differences)}"
+    return f"the numeric profile of {remote_name} differs: it has {_list_versions(keys, local, remote)}"
+
+
+def _list_versions(keys: Iterable[str], expected: Mapping[str, str], actual: Mapping[str, str]) -> str:
+    return ", ".join(
+        f"{key} {actual.get(key, 'absent')} (expected {expected.get(key, 'absent')})" for key in sorted(keys)
+    )
 
 
 def build_profile_environment() -> dict[str, str]:

@@ -15,7 +15,7 @@ from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
 from livehist.environment.package_index import run_uv_pip
-from livehist.environment.profile import build_client_error, list_client_differences
+from livehist.environment.profile import build_client_error, list_client_differences, list_other_versions
 from livehist.environment.requirements import HashedRequirement, parse_requirements
 from livehist.errors import RequirementsError
 from livehist.model.queries import Lock
@@ -81,46 +81,57 @@ class Resolver:
         """Also require the client's version of each library that differs from `profile` and is not in `lines`."""
         if names := list_client_differences(profile, client_profile):
             names -= {item.name for item in await asyncio.to_thread(parse_requirements, lines)}
+        pins = [f"{name}=={client_profile[name]}" for name in names]
         try:
-            return await self.resolve_lock([*lines, *(f"{name}=={client_profile[name]}" for name in names)], user)
+            return await self.resolve_lock([*lines, *pins], user, profile)
         except RequirementsError as error:
             if not names:
                 raise
-            await self.resolve_lock(lines, user)  # This raises if the client's libraries are not the cause.
+            await self.resolve_lock(lines, user, profile)  # This raises if the client's libraries are not the cause.
             raise build_client_error(names, profile, client_profile, f"No matching environment: {error}") from None
 
-    async def resolve_lock(self, lines: list[str], user: str) -> Lock:
+    async def resolve_lock(self, lines: list[str], user: str, profile: Mapping[str, str] | None = None) -> Lock:
+        """`profile` is that of the workers, by default this installation's."""
         if not lines:
             return ()
-        task = self._tasks.get(key := frozenset(lines))
+        versions = list_other_versions(profile or {})
+        task = self._tasks.get(key := frozenset([*lines, *map(" ".join, versions.items())]))
         if task is None or (task.done() and task.exception()):
-            task = self._tasks[key] = asyncio.create_task(self._create_lock(lines, user))
+            task = self._tasks[key] = asyncio.create_task(self._create_lock(lines, user, versions))
         return await asyncio.shield(task)
 
-    async def _create_lock(self, lines: list[str], user: str) -> Lock:
+    async def _create_lock(self, lines: list[str], user: str, versions: dict[str, str]) -> Lock:
+        """The workers have `versions` in place of the installed ones, so the lock names those packages too."""
+        options = [f"--python-version={python}"] if (python := versions.pop("python", None)) else []
         try:
             async with self._mutex_by_user[user], asyncio.timeout(RESOLUTION_TIMEOUT_SECONDS):
                 parsed = await asyncio.to_thread(parse_requirements, lines)
+                other_names = versions.keys() - {item.name for item in parsed}
+                parsed += parse_requirements([f"{name}=={versions[name]}" for name in sorted(other_names)])
                 with tempfile.TemporaryDirectory(prefix="livehist-resolver-") as directory:
-                    pins = await self._select_versions(Path(directory), parsed)
-                    return await self._select_wheels(Path(directory), pins, parsed) if pins else ()
+                    pins = await self._select_versions(Path(directory), parsed, set(versions), options)
+                    return await self._select_wheels(Path(directory), pins, parsed, options) if pins else ()
         except TimeoutError:
             reason = f"the package index did not answer within {RESOLUTION_TIMEOUT_SECONDS:g} s"
         except (RequirementsError, OSError) as error:
             reason = str(error)
         raise RequirementsError(f"cannot resolve the requirements together with those of livehist: {reason}")
 
-    async def _select_versions(self, directory: Path, requirements: list[HashedRequirement]) -> list[str]:
+    async def _select_versions(
+        self, directory: Path, requirements: list[HashedRequirement], absent_names: set[str], options: list[str]
+    ) -> list[str]:
         """uv keeps each installed version that satisfies the requirements, even if the index lacks it."""
         hashed_names = {item.name for item in requirements if item.hashes}
-        options = await asyncio.to_thread(_describe_installation, directory, hashed_names)
+        options = options + await asyncio.to_thread(_describe_installation, directory, hashed_names | absent_names)
         arguments = ["install", "--dry-run", "--output-format=json", *options, "--requirements"]
         lines = [str(item.requirement) for item in requirements]
         changes = json.loads(await run_uv_pip(directory, self._package_index, lines, *arguments))["changes"]
         return [f"{item['name']}=={item['version']}" for item in changes if item["action"] == "installed"]
 
-    async def _select_wheels(self, directory: Path, pins: list[str], requirements: list[HashedRequirement]) -> Lock:
-        arguments = ["compile", "--no-deps", "--generate-hashes", "--format=pylock.toml"]
+    async def _select_wheels(
+        self, directory: Path, pins: list[str], requirements: list[HashedRequirement], options: list[str]
+    ) -> Lock:
+        arguments = ["compile", "--no-deps", "--generate-hashes", "--format=pylock.toml", *options]
         lock = []
         for package in tomllib.loads(await run_uv_pip(directory, self._package_index, pins, *arguments))["packages"]:
             pin = Requirement(f"{package['name']}=={package['version']}")

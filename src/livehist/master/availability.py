@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.parent import Child
-from livehist.master.topology import Topology
+from livehist.environment.profile import explain_unmatched_query
+from livehist.master.topology import Topology, sum_slots_by_profile
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.failures import explain_missing_chunk
 from livehist.model.files import FileRecord, is_url
@@ -46,7 +47,9 @@ class Availability:
     The chunks in `slow_failures` are tried at all readers at once.
     """
 
-    def __init__(self, plan: ChunkPlan) -> None:
+    def __init__(self, plan: ChunkPlan, profile: str = "") -> None:
+        self.profile_error = ""  # Set while workers are attached, but none matches the numeric `profile`.
+        self._profile = profile
         self.local_by_site: dict[str, BitMap] = {}
         self.excluded_by_site: dict[str, BitMap] = {}
         self.readable = BitMap()
@@ -206,7 +209,8 @@ class Availability:
                 chunks_by_reason[reason].add(index)
         others = chunks.difference(BitMap(), *chunks_by_reason.values())
         chunks_by_reason["every attempt failed"] |= others - unreachable
-        chunks_by_reason[f"no {'replica' if self.local_by_site else 'worker'} is reachable"] |= others & unreachable
+        general_reason = self.profile_error or f"no {'replica' if self.local_by_site else 'worker'} is reachable"
+        chunks_by_reason[general_reason] |= others & unreachable
         return {reason: group for reason, group in chunks_by_reason.items() if group}
 
     def _count_final_failure(self, failure: ChunkFailure, site: Child, is_slow: bool) -> bool:
@@ -278,7 +282,8 @@ class Availability:
         replicas_by_site = {
             name: (replicas & site.capacity.servers_by_root.keys()) | urls for name, site in sites.items()
         }
-        working_sites = [name for name, site in sites.items() if site.slot_count]
+        working_sites = [name for name, site in sites.items() if site.capacity.count_slots(self._profile)]
+        self.profile_error = explain_unmatched_query(sum_slots_by_profile(sites.values()), self._profile)
         readers = [name for name in working_sites if name not in self.unstartable_sites] or working_sites
         replicas_by_reader = {name: replicas_by_site[name] for name in readers}
         reachable = set[str]().union(*replicas_by_site.values() if working_sites else ())

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from livehist.catalog.names import ADMIN_USER
 from livehist.catalog.service import REQUEST_TYPES as CATALOG_REQUEST_TYPES
 from livehist.catalog.service import CatalogService
+from livehist.environment.profile import choose_query_profile, describe_mismatch, encode_profile, select_release
 from livehist.environment.resolver import Resolver
 from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError
 from livehist.master.chunk_access import ChunkAccess
@@ -215,7 +216,7 @@ class ClientService:
         self, request: messages.Submit, artifacts: dict[str, bytes], user: str, commit: Commit
     ) -> None:
         # The query records the profile of the executors, whose platform may differ from the client's.
-        profile = self._settings.profile
+        profile = await self._choose_profile(request, user)
         lock = await self._resolver.resolve_for_client(request.requirements, user, profile, request.profile)
         code = replace(request.code, requirements=lock)
         if self._workers.has_worker_without_ptrace():
@@ -223,13 +224,26 @@ class ClientService:
         request = replace(request, profile=profile, code=code)
         await self._runner.submit_query(request, artifacts, user, commit)
 
+    async def _choose_profile(self, request: messages.Submit, user: str) -> dict[str, str]:
+        """A repetition is compared with the saved chunks of another query, and supplies the code for the rest."""
+        if request.repetition is not None:
+            profile = (await self._table.get_query(request.repetition.query_id, user)).definition.profile
+            return profile | select_release(self._settings.profile)
+        return choose_query_profile(self._workers.count_slots_by_profile(), self._settings.profile)
+
     def _describe_cluster(self, user: str) -> messages.ClusterStatus:
         sites = {name: messages.SiteStatus(name, False, {}, 0, []) for name in self._settings.site_names}
+        profile = encode_profile(choose_query_profile(self._workers.count_slots_by_profile(), self._settings.profile))
         for name, site in self._machine.children.items():
             roots = [root for root in site.capacity.servers_by_root if not is_derived_root(root)]
             sites[name] = messages.SiteStatus(
                 name, True, dict(site.capacity.slots_by_worker), site.report.busy_slot_count, roots
             )
+            sites[name].version_differences = {
+                member.name: difference
+                for member in site.capacity.members.values()
+                if (difference := describe_mismatch(member.profile, profile))
+            }
         for status in sites.values():
             status.lost_workers = self._workers.list_lost_workers(status.name)
         infos = [_redact_info(query.info, user) for query in self._runner.list_active()]

@@ -82,7 +82,7 @@ class ClusterJob(PlannedJob):
     def set_plan(self, plan: ChunkPlan) -> None:
         """The job's own `plan` then has every subchunk that is saved or that a site has reported."""
         self.plan = plan.divide_chunks(find_division(plan.all_chunks, self._saved_subchunks | self.ledger.owned))
-        self.availability = Availability(self.plan)
+        self.availability = Availability(self.plan, self.spec.profile)
         if self._selected is not None:
             self.availability.skip_chunks(
                 self.plan.all_chunks - select_descendants(self.plan.all_chunks, self._selected)

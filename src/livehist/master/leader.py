@@ -114,7 +114,6 @@ class Leader:
             Publisher(self.catalog, self._derived),
             self._term_log,
             self.tasks,
-            settings.profile,
             settings.memory_limit_bytes,
             self._execute_commands,
             self._send_artifacts,

@@ -192,12 +192,13 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
         roots = [root for member in (previous, current) if member for root in member.roots]
-        had_slots, was_served = bool(child.slot_count), {root: root in child.capacity.servers_by_root for root in roots}
+        profiles = set(child.capacity.slots_by_profile)
+        was_served = {root: root in child.capacity.servers_by_root for root in roots}
         super()._change_member(child, previous, current)
         for root in was_served:
             if was_served[root] != (root in child.capacity.servers_by_root):
                 self._topology.record_root_change(root)
-        if had_slots != bool(child.slot_count):
+        if profiles != child.capacity.slots_by_profile.keys():
             self._topology.record_site_change()
         self._priorities.slot_count = max(1, self.slot_count)
         self._member_changes.append(MemberChange(child.name, previous, current))
@@ -313,6 +314,7 @@ class MasterMachine(Parent[ClusterJob]):
             for name in job.startup_errors.list_usable_sites(local_by_site, job.availability.unstartable_sites)
         ]
         for site in sites:
+            site.slot_count = self.children[site.name].capacity.count_slots(job.spec.profile)
             site.excluded = job.availability.excluded_by_site[site.name]
         overdue_by_site = {name: job.get_backlog(name).overdue for name in job.ledger.holders}
         job.replicas.prepare_plan(self.children, job.availability.usable_by_replica, self._balancing_budget)
@@ -405,9 +407,8 @@ class MasterMachine(Parent[ClusterJob]):
         if not ledger.owned or ledger.claimed or ledger.received or not ledger.owned.issubset(availability.blocked):
             return
         members = (member for site in self.children.values() for member in site.capacity.members.values())
-        if not availability.local_by_site and (
-            self.expects_workers() or any(item.is_changing_sites for item in members)
-        ):
+        expects_workers = self.expects_workers() and not availability.profile_error
+        if not availability.local_by_site and (expects_workers or any(item.is_changing_sites for item in members)):
             availability.blocked_since = now
             return
         is_missing = availability.confirm_missing(ledger.owned, self._get_timeout(job, now), now)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from livehist.environment.profile import check_profile
+from livehist.environment.profile import check_profile, select_release
 from livehist.errors import NotLeaderError, UnavailableError
 from livehist.master.machine import MasterMachine
 from livehist.master.settings import LeaderSettings
@@ -40,7 +40,9 @@ class Peers:
 
     def build_state(self) -> PeerState:
         sites = [site for site, time in self._report_times.items() if get_time() - time < MAX_REPORT_AGE_SECONDS]
-        return PeerState(sites, self._settings.profile, max(self._resigned_terms, default=0), self._connected_term)
+        return PeerState(
+            sites, select_release(self._settings.profile), max(self._resigned_terms, default=0), self._connected_term
+        )
 
     async def check_leader_profiles(self, get_leader_address: Callable[[], str | None]) -> None:
         """Compare profiles once with each new leader. One that alone differs may be the updated master."""
@@ -64,10 +66,11 @@ class Peers:
         """Raise `VersionMismatchError` if all other masters share another profile. Return whether all have answered."""
         states = await self._fetch_peer_states()
         profiles = [state.profile for state in states if state]
-        self._has_matching_peer |= self._settings.profile in profiles
-        self._has_differing_peer |= any(profile != self._settings.profile for profile in profiles)
+        release = select_release(self._settings.profile)  # Masters run no analysis, so their libraries may differ.
+        self._has_matching_peer |= release in profiles
+        self._has_differing_peer |= any(profile != release for profile in profiles)
         if profiles and profiles.count(profiles[0]) == len(states):
-            check_profile(self._settings.profile, profiles[0], "every other master")
+            check_profile(release, profiles[0], "every other master")
         return len(profiles) == len(states)
 
     async def check_isolation(self, machine: MasterMachine, term: int) -> None:

@@ -1,8 +1,8 @@
 """The leader's log of the membership changes that affect where chunks can be read."""
 
 import itertools
-from collections import deque
-from collections.abc import Mapping
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from livehist.control.parent import Child
@@ -17,6 +17,10 @@ class MemberChange(NamedTuple):
     site: str
     previous: Member | None
     current: Member | None
+
+
+def sum_slots_by_profile(sites: Iterable[Child]) -> Counter[str]:
+    return sum((site.capacity.slots_by_profile for site in sites), Counter[str]())
 
 
 class Topology:
@@ -36,7 +40,7 @@ class Topology:
         self._roots.append(root)
 
     def record_site_change(self) -> None:
-        """A site has gained its first slot or lost its last, which affects every chunk."""
+        """A site has gained its first slot of a numeric profile or lost its last, which affects every chunk."""
         self.version += 1
         self._roots.clear()
 

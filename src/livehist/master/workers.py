@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
@@ -12,6 +13,7 @@ from livehist.control.parent import Child
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
 from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
 from livehist.master.derived.manager import DerivedManager
+from livehist.master.topology import sum_slots_by_profile
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX
@@ -62,6 +64,7 @@ class WorkerTable:
         self._records: dict[str, _WorkerRecord] = {}  # By name.
         self._reattach_deadlines: dict[str, float] = {}  # Of the absent workers whose drain was requested.
         self._draining_submasters: dict[str, str] = {}  # The incarnation of each, by name.
+        self._slots_by_profile = Counter[str]()
         self._has_pool_without_ptrace = False  # In this term. The pool may have no worker at a submission.
 
     async def load(self) -> None:
@@ -77,6 +80,7 @@ class WorkerTable:
     async def run(self) -> None:
         while True:
             self._publish_draining_nodes()
+            self.count_slots_by_profile()
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             if records := dict(itertools.islice(self._iter_changed_records(), MAX_RECORDS_PER_UPDATE)):
                 await self._commit_records(records)
@@ -89,6 +93,11 @@ class WorkerTable:
         records = ((name, record) for name, record in self._records.items() if record.site == site_name)
         names = (name for name, record in records if record.may_return or not record.is_draining)
         return sorted(name for name in names if self._find_site(name) is None)
+
+    def count_slots_by_profile(self) -> Counter[str]:
+        """While no worker is attached, as when a pool has scaled to zero, those of the last ones count."""
+        self._slots_by_profile = sum_slots_by_profile(self._sites.values()) or self._slots_by_profile
+        return self._slots_by_profile
 
     def has_worker_without_ptrace(self) -> bool:
         """Lost workers count too, since all are lost for a moment after a change of the leader."""

@@ -349,6 +349,7 @@ class SiteStatus(Struct):
     busy_slot_count: int
     storage_roots: list[str]
     lost_workers: list[str] = []  # Last attached to this site, and not drained.
+    version_differences: dict[str, str] = {}  # Of the workers that cannot run a new query, by name.
 
 
 class ClusterStatus(Message):

@@ -59,8 +59,7 @@ class Directive(Message):
     answer, since it may have missed a revocation. `base_sequence` is 0 in that answer, and `sequence` if the parent has
     missed a report.
 
-    A directive with `needs_capacity` is the handshake for a child that is not attached. It has the parent's numeric
-    `profile`, and the child acknowledges it only if its own matches.
+    A directive with `needs_capacity` is the handshake for a child that is not attached.
     """
 
     address: str
@@ -74,7 +73,6 @@ class Directive(Message):
     priorities: dict[str, float] = {}  # Of the jobs that the child holds. If they are many, most are omitted.
     base_sequence: int = 0
     needs_capacity: bool = False
-    profile: dict[str, str] | None = None
     report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
     cluster_id: str = ""  # These two come from the leader. See `TermLog`.
     term_token: str = ""

@@ -23,6 +23,7 @@ class Member(Struct, frozen=True, omit_defaults=True):
     is_changing_sites: bool = False  # It offers no slots only until it has returned to its own sub-master.
     forbids_ptrace: bool = False  # It cannot give executors a client's hash secret.
     readers_by_root: dict[str, Readers] = {}  # Of the roots for which its configuration names some.
+    profile: str = ""  # A worker's encoded numeric profile.
     pool: str = ""  # Of a worker that has joined with a token. It may leave at any time, so it holds no derived files.
 
     @property

@@ -127,6 +127,7 @@ class Job(Struct, frozen=True):
     combination: tuple[Target, tuple[DerivedPart, ...]] | None = None
     tag: JobTag = JobTag()
     console: Literal["none", "input", "post_mortem"] = "none"
+    profile: str = ""  # Encoded. Only workers that match this numeric profile run the job.
 
 
 class FailureKind(StrEnum):

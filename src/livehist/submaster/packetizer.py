@@ -11,6 +11,7 @@ from livehist.control.commands import Send
 from livehist.control.job_errors import build_job_failure
 from livehist.control.parent import Child
 from livehist.control.uplink import Uplink
+from livehist.environment.profile import describe_mismatch
 from livehist.model.job_directives import JobDirective
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import JobReport
@@ -143,7 +144,7 @@ class Packetizer(OutputCollector):
             self._classify_root(job, root, is_slow, now)
         retried_kinds = (FailureKind.READ, FailureKind.CRASH)
         if kinds := {item.chunk_index: item.kind for item in events.failures if item.kind in retried_kinds}:
-            worker_count = len(self._list_active_workers())
+            worker_count = len(self._list_active_workers(job))
             for index, kind in kinds.items():
                 job.chunk_failures.record_failure(index, kind is FailureKind.READ, worker.name, worker_count, now)
             job.planned[worker.name] -= BitMap(kinds)
@@ -157,7 +158,7 @@ class Packetizer(OutputCollector):
         job.startup_failures.record_failure(worker.name, now)
         job.planned.pop(worker.name, None)
         self._planner.request_plan(job, now)
-        if job.startup_failures.has_round_failed(self._list_active_workers(), job.list_busy_workers(), now):
+        if job.startup_failures.has_round_failed(self._list_active_workers(job), job.list_busy_workers(), now):
             job.startup_failures.set_site_error(f"{worker.name}: {message}", now)
             self._return_chunks(job, job.ledger.owned - job.ledger.claimed - job.ledger.received)
 
@@ -167,12 +168,16 @@ class Packetizer(OutputCollector):
         if not (failures.is_failing and job.spec.options.speculation):
             return
         if chunks := ledger.owned - ledger.claimed - ledger.received - job.returning:
-            workers = [name for name in self._list_active_workers() if self.children[name].is_responsive(now)]
+            workers = [name for name in self._list_active_workers(job) if self.children[name].is_responsive(now)]
             for name in failures.select_parallel_workers(workers, job.list_busy_workers()):
                 self._send_packet(self.children[name], job, [chunks.min()], is_speculative=True)
 
-    def _list_active_workers(self) -> list[str]:
-        return [name for name, worker in self.children.items() if worker.slot_count]
+    def _list_active_workers(self, job: SiteJob) -> list[str]:
+        return [name for name in self.children if self._can_run(name, job)]
+
+    def _can_run(self, name: str, job: SiteJob) -> bool:
+        worker = self.children[name]
+        return bool(worker.slot_count) and not describe_mismatch(worker.member.profile, job.spec.profile)
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
         pending_count = len(job.ledger.pending)
@@ -234,7 +239,7 @@ class Packetizer(OutputCollector):
         readable = job.ledger.owned - job.returning
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
-        for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers()) else duplicates:
+        for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:
             if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
                 job.issued_at = now
                 self._send_packet(self.children[name], job, list(chunks), is_speculative=True)
@@ -250,7 +255,7 @@ class Packetizer(OutputCollector):
     def _build_candidates(self, job: SiteJob, now: float) -> list[Candidate]:
         common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job)
         candidates = []
-        for name in job.startup_failures.list_usable_workers(self._list_active_workers(), now):
+        for name in job.startup_failures.list_usable_workers(self._list_active_workers(job), now):
             worker = self.children[name]
             local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
             candidates.append(build_candidate(worker, local, nearby[name], now))
@@ -301,7 +306,10 @@ class Packetizer(OutputCollector):
 
     def _offer_job(self, job: SiteJob, now: float) -> None:
         for name, planned in list(job.planned.items()):
-            if name in self.children and planned.intersect(job.ledger.pending):
+            if name in self.children and self.children[name].slot_count and not self._can_run(name, job):
+                del job.planned[name]
+                self._planner.request_plan(job, now)
+            elif name in self.children and planned.intersect(job.ledger.pending):
                 is_new = self._packets.offer_job(job, name, now)
                 if is_new or job.is_short:
                     self._issue_packets(self.children[name], now, job)

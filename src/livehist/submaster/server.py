@@ -15,7 +15,6 @@ from livehist.control.commands import Merge, Send
 from livehist.control.relay import (
     CALL_TIMEOUT_SECONDS,
     ArtifactCache,
-    accept_profile,
     compute_delivery_timeout,
     isolate_merge_errors,
     perform_merge,
@@ -73,7 +72,6 @@ class SubmasterServer:
         member = Member("", site, address, secrets.token_hex(8), roots=tuple(file_service.root_names))
         member = replace(member, readers_by_root=readers_by_root or {})
         self._machine = SubmasterMachine(member, master_addresses, profile)
-        self._profile = profile
         self._is_disk_hung = is_disk_hung
         self._identity = SiteIdentity(identity_file or IdentityFile())
         self._telemetry = TelemetryRelay()
@@ -101,7 +99,7 @@ class SubmasterServer:
             case Report() if self._identity.accept_report(message):
                 self._telemetry.add_report(message)
                 self._machine.receive_report(message, get_time())
-            case Directive() if accept_profile(message, self._profile, self._tasks):
+            case Directive():
                 self._machine.receive_directive(message, get_time())
                 self._identity.adopt_directive(message, self._tasks)
                 self._cancel_stale_deliveries()

@@ -14,8 +14,9 @@ from livehist.control.cluster_identity import IdentityFile
 from livehist.control.commands import Send
 from livehist.control.job_errors import build_job_failure, isolate_job_errors
 from livehist.control.parent import MAX_TICK_GAP_SECONDS
-from livehist.control.relay import ArtifactCache, accept_profile
+from livehist.control.relay import ArtifactCache
 from livehist.control.ticker import call_periodically
+from livehist.environment.profile import describe_mismatch, encode_profile
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
 from livehist.file_service.index_mirror import IndexMirror
@@ -87,12 +88,12 @@ class WorkerServer:
             column_cache_bytes=column_cache_bytes,
             forbids_ptrace=forbids_ptrace,
             readers_by_root=readers_by_root or {},
+            profile=encode_profile(profile),
             pool=pool,
         )
         self._machine = WorkerMachine(member, submaster_addresses)
-        self._name = name
+        self._name, self._profile = name, member.profile
         self._index_mirror = index_mirror
-        self._profile = profile
         self._identity_file = identity_file or IdentityFile()
         self._measure_cpu_slowdown = measure_cpu_slowdown
         self._recorder = recorder or Recorder(slot_count)
@@ -147,7 +148,7 @@ class WorkerServer:
     def handle_message(self, message: Message) -> None:
         now = get_time()
         match message:
-            case Directive() if accept_profile(message, self._profile, self._tasks):
+            case Directive():
                 parent_incarnation = self._machine.uplink.parent_incarnation
                 self._machine.receive_directive(message, now)
                 self._identity_file.adopt_directive(message, self._tasks)
@@ -231,6 +232,9 @@ class WorkerServer:
 
     async def _execute_run(self, run: Run) -> RunResult:
         job = run.queue.spec
+        if mismatch := describe_mismatch(self._profile, job.profile):
+            await asyncio.sleep(TICK_SECONDS)
+            return RunResult(printed_text=f"this worker has {mismatch}\n")
         try:
             if self._index_mirror is not None:
                 await self._index_mirror.fetch_indexes(run.chunks)

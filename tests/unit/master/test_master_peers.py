@@ -27,14 +27,14 @@ from tests.unit.storage_fakes import run_with_virtual_clock
     ("third_version", "error_type"), [("1", VersionMismatchError), ("2", TimeoutError), (None, TimeoutError)]
 )
 @run_with_virtual_clock
-async def test_follower_stops_only_if_its_libraries_differ_from_both_other_masters(third_version, error_type):
+async def test_follower_stops_only_if_its_release_differs_from_both_other_masters(third_version, error_type):
     async def call(address, message, timeout):
         if (version := {"leader": "1", "third": third_version}[address]) is None:
             raise UnavailableError("the master is down")
-        return Response(PeerState([], {"vector": version}), b"")
+        return Response(PeerState([], {"livehist": version}), b"")
 
     addresses = ["leader", "follower", "third"]
-    settings = SimpleNamespace(address="follower", master_addresses=addresses, profile={"vector": "2"})
+    settings = SimpleNamespace(address="follower", master_addresses=addresses, profile={"livehist": "2"})
     with pytest.raises(error_type):
         await asyncio.wait_for(Peers(settings, SimpleNamespace(call=call)).check_leader_profiles(lambda: "leader"), 60)
 
@@ -42,12 +42,12 @@ async def test_follower_stops_only_if_its_libraries_differ_from_both_other_maste
 @run_with_virtual_clock
 async def test_profile_is_checked_before_a_term_until_a_peer_has_matched_it():
     async def call(address, message, timeout):
-        return Response(PeerState([], {"vector": versions.pop()}), b"")
+        return Response(PeerState([], {"livehist": versions.pop()}), b"")
 
     versions = ["1", "2", "1", "1"]
-    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"vector": "2"})
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"livehist": "2"})
     peers = Peers(settings, SimpleNamespace(call=call))
-    with pytest.raises(VersionMismatchError, match="vector"):
+    with pytest.raises(VersionMismatchError, match="livehist"):
         await peers.check_own_profile()
     for _ in range(2):
         await peers.check_own_profile()
@@ -144,9 +144,9 @@ async def test_master_that_differs_from_one_peer_waits_for_the_other_before_its_
     async def call(address, message, timeout):
         if address == "m2" and get_time() < start_time + 5:
             raise UnavailableError("the master is starting")
-        return Response(PeerState([], {"vector": "1"}), b"")
+        return Response(PeerState([], {"livehist": "1"}), b"")
 
     start_time = get_time()
-    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"vector": "2"})
-    with pytest.raises(VersionMismatchError, match="vector"):
+    settings = SimpleNamespace(address="m0", master_addresses=["m0", "m1", "m2"], profile={"livehist": "2"})
+    with pytest.raises(VersionMismatchError, match="livehist"):
         await Peers(settings, SimpleNamespace(call=call)).check_own_profile()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.job_errors import describe_job_error
-from livehist.environment.profile import check_query_profile
+from livehist.environment.profile import encode_profile, explain_unmatched_query
 from livehist.errors import InvalidRequestError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
@@ -24,6 +24,7 @@ from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
 from livehist.master.reuse.seeding import ResultReuse
 from livehist.master.term_log import TermLog
+from livehist.master.topology import sum_slots_by_profile
 from livehist.model.client_messages import Submit
 from livehist.model.message import Message
 from livehist.model.nesting import check_nesting
@@ -69,7 +70,6 @@ class QueryRunner:
         publisher: Publisher,
         term_log: TermLog,
         tasks: TaskSet,
-        profile: dict[str, str],
         memory_limit_bytes: int,
         on_change: Callable[[], None],
         send_artifacts: Callable[[dict[str, bytes]], None],
@@ -81,7 +81,6 @@ class QueryRunner:
         self._publisher = publisher
         self._term_log = term_log
         self._tasks = tasks
-        self._profile = profile
         self._on_change = on_change
         self._send_artifacts = send_artifacts
         self._commit_queue = CommitQueue()
@@ -117,7 +116,9 @@ class QueryRunner:
             if query.status is Status.CANCELLED:
                 raise InvalidRequestError(f"query {query.id} was cancelled, so it cannot be resumed; submit it again")
             if can_change(query.status, Status.QUEUED):
-                check_query_profile(self._profile, query.definition.profile, query.id)
+                worker_profiles = sum_slots_by_profile(self._machine.children.values())
+                if error := explain_unmatched_query(worker_profiles, encode_profile(query.definition.profile)):
+                    raise VersionMismatchError(f"cannot resume query {query.id}: {error}")
                 if violation := self._table.find_quota_violation(query.user):
                     raise InvalidRequestError(violation)
                 if records:
@@ -207,10 +208,9 @@ class QueryRunner:
 
     async def _start_job(self, query: StoredQuery) -> None:
         try:
-            check_query_profile(self._profile, query.definition.profile, query.id)
             for name, metadata in query.definition.metadata_by_dataset.items():
                 check_nesting(name, metadata)
-        except (VersionMismatchError, InvalidRequestError) as error:  # The cluster was upgraded while the query ran.
+        except InvalidRequestError as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
             return
         self._tasks.spawn(self._run_job(self._add_job(query)))
@@ -226,6 +226,7 @@ class QueryRunner:
             state.info.options,
             definition.metadata_by_dataset,
             tag=self._term_log.create_job_tag(),
+            profile=encode_profile(definition.profile),
         )
         job = ClusterJob(spec, state.coverage, query.usage, state.info.name, definition.selected_chunks)
         job.saved_at, query.job_times = saved_at, job.times
