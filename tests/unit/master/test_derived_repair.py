@@ -247,6 +247,25 @@ def test_file_does_not_move_from_one_draining_node_to_another():
     assert stores.machine.is_needed("a1")
 
 
+@pytest.mark.parametrize("late_root", ["a1", "a2"])
+def test_copy_on_a_drained_node_does_not_release_another_drain(late_root):
+    """A new leader audits before `late_root` has attached, and so records the drained a0 as a replica."""
+    stores = FakeStores("a0 a1 a2")
+    stores.detach_nodes(late_root)
+    stores.disks["a0"][name := stores.add_published_file("a1 a2")] = True
+    stores.machine.set_draining_roots(frozenset({"a0"}), stores.now)
+    stores.advance(2)
+    stores.attach_nodes(late_root)
+    stores.machine.set_draining_roots(frozenset({"a0", "a1"}), stores.now)
+    for _ in range(60):
+        stores.advance(0.5)
+        assert stores.machine.is_needed("a1") and "a1" in stores.list_intact_roots(name)
+    stores.attach_nodes("a3")
+    stores.advance(10)
+    assert not stores.machine.is_needed("a1")
+    assert stores.list_intact_roots(name) == ["a2", "a3"]
+
+
 def test_saved_file_returns_to_its_recorded_replica_once_that_has_space():
     stores = FakeStores("a0 a1 a2")
     stores.saved_files = [file := stores.write_file("a0 a1")]

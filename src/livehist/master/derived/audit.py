@@ -107,7 +107,7 @@ class Audit:
         """Return the names to delete, by root.
 
         A file that nothing refers to stays unless it `is_obsolete`. A copy that no record names stays until all targets
-        have a verified one.
+        have a verified one, and none of them is draining.
         """
         recorded = {(root, file.name) for file in self.files for root in file.replicas}
 
@@ -198,8 +198,8 @@ class Audit:
         return min(holders, key=build_sort_key)
 
     def _is_placed(self, name: str) -> bool:
-        """Return whether every target has a listed, verified copy."""
-        roots = self._roots_by_name[name]
+        """Return whether every target has a listed, verified copy, and is not draining."""
+        roots = set(self._roots_by_name[name]) - self._placement.draining_roots
         return all(root in roots and (root, name) in self._states.intact for root in self._targets_by_name[name])
 
     def _list_current_replicas(self, file: FileRecord) -> tuple[str, ...]:

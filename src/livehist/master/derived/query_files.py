@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from livehist.master.derived.audit import Audit, Copy, References, ReplicasByName
 from livehist.master.derived.copy_states import CopyStates
-from livehist.master.derived.placement import CopyPlacement
+from livehist.master.derived.placement import MIN_COPY_COUNT, CopyPlacement
 from livehist.model.derived import compute_listing_digest, parse_rank
 from livehist.model.files import FileRecord
 
@@ -121,8 +121,12 @@ class QueryFiles:
         }
         self.dispensable_roots = set(placement.draining_roots)
         for file in audit.files if placement.draining_roots else ():
-            if placement.draining_roots.issuperset(holders := audit.list_holders(file.name)):
-                self.dispensable_roots.difference_update(holders)
+            holders = set(audit.list_holders(file.name))
+            staying_count = len(holders - placement.draining_roots)
+            if not staying_count:
+                self.dispensable_roots -= holders
+            if staying_count < MIN_COPY_COUNT:  # The record may name another draining holder instead.
+                self.held_names_by_root |= dict.fromkeys(holders & placement.draining_roots, file.name)
         self.unsaved_roots = self._find_unsaved_roots(audit)
         self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
         for root, names in audit.names_by_root.items():
