@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 import time
 
@@ -77,6 +78,8 @@ PRELOAD_INTERVAL_SECONDS = 1.0
 MAX_PRELOADED_ARTIFACT_BYTES = 128 * 1024  # Directives wait behind them.
 MAX_CONCURRENT_ARTIFACT_READS = 8  # Per request.
 ARCHIVE_LOAD_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 class Leader:
@@ -204,11 +207,14 @@ class Leader:
             self._early_reports[report.name] = report
             return
         self._record_telemetry(report)
+        was_attached = report.name in self._machine.children
         for events in self._machine.receive_report(report, get_time()):
             query = self._get_committer(events.job_id).query
             query.logs.extend(events.logs)
             query.diagnostics.record_events(events)
             self._suspect_unreadable_files(events)
+        if not was_attached and report.name in self._machine.children:
+            logger.info("site %s has attached in term %d", report.name, self._store.term)
         if any(member.readers_by_root for member in report.members):
             self._checks.update_readers()
         self._execute_commands()

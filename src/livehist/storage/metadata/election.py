@@ -214,6 +214,7 @@ class Election:
     async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
         """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
         record = self._proposed_record = self._build_record(current_record.term + 1)
+        logger.info("%s proposes term %d", self._name, record.term)
         writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
         self._lease_expiry_time = get_time() + LEASE_SECONDS
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
