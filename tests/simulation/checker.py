@@ -25,7 +25,6 @@ from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
 from livehist.model.subchunks import select_descendants
 from livehist.model.view import View
-from livehist.storage.metadata import election
 from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
 from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
 from tests.simulation.divisions import get_chunk, get_defect, get_plan_index, list_all_chunks
@@ -71,11 +70,9 @@ def compute_lease_window(max_clock_drift):
     """Return how long after its commit a chunk may still start, in true seconds.
 
     A site's lease runs from a report that it sent before the leader last found the chunk unsaved. The site passes
-    the rest of it to a worker, whose clock may be slower. A deposed leader with a slow clock also renews leases
-    until its own election lease ends.
+    the rest of it to a worker, whose clock may be slower. A deposed leader's leases run from its last renewal.
     """
-    slow_rate, fast_rate = 1 - max_clock_drift, 1 + max_clock_drift
-    return LEASE_SECONDS / slow_rate + election.LEASE_SECONDS * (1 / slow_rate - 1 / fast_rate)
+    return LEASE_SECONDS / (1 - max_clock_drift)
 
 
 class Checker:

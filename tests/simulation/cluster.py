@@ -64,7 +64,9 @@ class Cluster:
             user_quota_bytes=10**12,
         )
         metadata = MetadataClient(self._world, host, self._metadata_entries, self._checker)
-        return MasterServer(settings, network, metadata, host.disk, results=self.build_results(host))
+        # In odd seeds, every leader that misses a probe is replaced early, although it may still be running.
+        is_silent, results = bool(self._world.scenario.seed % 2), self.build_results(host)
+        return MasterServer(settings, network, metadata, host.disk, results=results, is_host_silent=lambda _: is_silent)
 
     def _build_file_service(self, host, network):
         if host.store is None:
@@ -102,7 +104,7 @@ class Cluster:
 def get_leader(host):
     """Like `MasterServer.leader`, which can be read only on the master's own event loop."""
     leader = host.server._leader
-    return leader if leader is not None and leader.is_loaded else None
+    return leader if leader is not None and leader.started.is_set() else None
 
 
 def get_parent(host):

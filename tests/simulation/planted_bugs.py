@@ -95,8 +95,10 @@ def remove_leader_fence():
     return patch.object(FencedStore, "_apply_group", apply_group)
 
 
+@contextlib.contextmanager
 def remove_lease_expiry():
-    return patch("livehist.control.parent.LEASE_SECONDS", 3600.0)
+    with patch("livehist.control.parent.LEASE_SECONDS", 3600.0), patch("livehist.master.leader.LEASE_SECONDS", 3600.0):
+        yield
 
 
 def drop_missing_range():

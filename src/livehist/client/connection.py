@@ -26,6 +26,7 @@ from livehist.transport.interface import Response
 CONNECT_TIMEOUT = 5.0
 # A call that is this late may have gone to a silent leader, so the client starts to ask the other masters.
 OVERDUE_SECONDS = 1.0
+MAX_UNPROBED_WAIT_SECONDS = 0.5  # Of a long poll. A silent leader has a successor by the time that it is overdue.
 PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 3.0
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
@@ -112,8 +113,9 @@ class LeaderConnection:
             initial_timeout = INITIAL_RELAYED_CALL_TIMEOUT if self._is_relayed else wait_seconds + INITIAL_CALL_TIMEOUT
             timeout = timeout_factor * initial_timeout
             call = self._caller.start_call(address, message, payload, timeout=timeout)
+            overdue_at = started_at + min(wait_seconds, MAX_UNPROBED_WAIT_SECONDS) + OVERDUE_SECONDS
             try:
-                response = self._await_response(call, address, started_at + wait_seconds + OVERDUE_SECONDS, deadline)
+                response = self._await_response(call, address, overdue_at, deadline)
                 self._failed_address = None
                 if unsent_mutation is not None and isinstance(response.message, MissingArtifacts):
                     unsent_mutation.min_sequence = None  # Its only copy had no effect.

@@ -87,7 +87,7 @@ async def _assemble_master(
     directory = Path(config.state_directory)
     await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
     opened_store = await open_metadata_store(config, network, resources)
-    metadata, services, run_renewals, can_vote, has_own_quorum, is_rejoining = opened_store
+    metadata, services, run_renewals, can_vote, has_own_quorum, is_rejoining, is_host_silent = opened_store
     blobs = DirectoryBlobStore(directory / "blobs", has_own_quorum)
     settings = LeaderSettings(
         name=config.name,
@@ -104,7 +104,16 @@ async def _assemble_master(
     )
     watchdog = DiskWatchdog(directory)
     server = MasterServer(
-        settings, network, metadata, blobs, run_renewals, can_vote, watchdog.is_hung, is_rejoining, results
+        settings,
+        network,
+        metadata,
+        blobs,
+        run_renewals,
+        can_vote,
+        watchdog.is_hung,
+        is_rejoining,
+        results,
+        is_host_silent,
     )
     if len(config.master_addresses) > 1:  # Only then can another master lead.
         services += blobs.scrub_blobs, watchdog.run

@@ -39,6 +39,7 @@ class OpenedStore(NamedTuple):
     can_vote: Callable[[], Awaitable[bool]] | None = None
     has_own_quorum: Callable[[], Awaitable[bool]] | None = None
     is_rejoining: Callable[[], bool] = bool
+    is_host_silent: Callable[[str], bool] = lambda _: False
 
 
 async def open_metadata_store(config: MasterConfig, network: Network, resources: AsyncExitStack) -> OpenedStore:
@@ -50,7 +51,13 @@ async def open_metadata_store(config: MasterConfig, network: Network, resources:
         resources.push_async_callback((member_store := member.create_store()).close)
         run_renewals = functools.partial(_run_renewals_in_thread, member.create_store)
         return OpenedStore(
-            member_store, [member.run], run_renewals, member.can_vote, member.has_own_quorum, member.is_rejoining
+            member_store,
+            [member.run],
+            run_renewals,
+            member.can_vote,
+            member.has_own_quorum,
+            member.is_rejoining,
+            member.is_peer_silent,
         )
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)

@@ -29,6 +29,10 @@ MIN_STRAGGLER_TIMEOUT_SECONDS = 1.5
 SAMPLE_BYTES_PER_SECOND = 6e6
 MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
 MAX_SAMPLE_INTERVAL_SECONDS = 3.5  # Keeps the gap between views under 5 s.
+FAILOVER_SAMPLE_INTERVAL_SECONDS = (
+    1.5  # Keeps it so across a failover, while all jobs' samples stay within the next rate.
+)
+FAILOVER_SAMPLE_BYTES_PER_SECOND = 45e6
 MAX_SAMPLES_PER_SECOND = 50  # Of all jobs.
 
 
@@ -50,9 +54,11 @@ class FlushSchedule:
 
     def __init__(self, job: ClusterJob, term: int, sampled_times: defaultdict[str, float]) -> None:
         self.backlog_bytes = 0
-        self.needs_large_samples = True
+        self.needs_large_samples = self.is_watched = True
         self.epoch_bytes = 0  # What an epoch sends to the leader, if its partials are large.
         self.epoch_interval = EPOCH_INTERVAL_SECONDS
+        self.sample_bytes = 0
+        self.max_sample_interval = MAX_SAMPLE_INTERVAL_SECONDS
         self.statistics = FlushStatistics()
         self._job = job
         self._sampled_times = sampled_times
@@ -91,7 +97,7 @@ class FlushSchedule:
             return
         result_bytes = max(report.ready_bytes for report in reports.values())
         is_large = result_bytes >= SMALL_PARTIAL_BYTES
-        self.epoch_bytes = len(reports) * result_bytes * is_large
+        self.epoch_bytes, self.sample_bytes = len(reports) * result_bytes * is_large, result_bytes
         if self._epoch_started_at == math.inf:
             self._epoch_started_at = self._stall_checked_at = now
             self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
@@ -175,7 +181,7 @@ class FlushSchedule:
             site.sampled_at = self._sampled_times[name] = now
             self._sample_site = name
             byte_count = reports[name].ready_bytes
-            interval = min(byte_count / SAMPLE_BYTES_PER_SECOND, MAX_SAMPLE_INTERVAL_SECONDS)
+            interval = min(byte_count / SAMPLE_BYTES_PER_SECOND, self.max_sample_interval)
             self._next_sample_at = now + max(interval, byte_count / MAX_SAMPLE_BYTES_PER_SECOND)
 
     def _send_order(self, name: str, order: FlushOrder, now: float) -> bool:
@@ -197,3 +203,11 @@ def space_epochs(schedules: Collection[FlushSchedule]) -> None:
     for schedule in schedules:
         other_bytes = total_bytes - schedule.epoch_bytes if schedule.epoch_bytes else 0
         schedule.epoch_interval = max(EPOCH_INTERVAL_SECONDS, other_bytes / EPOCH_BYTES_PER_SECOND)
+
+
+def shorten_sample_intervals(schedules: Collection[FlushSchedule]) -> None:
+    """Leave time for a change of the leader between two views, as far as the links have spare capacity."""
+    total_bytes = sum(schedule.sample_bytes for schedule in schedules if schedule.is_watched)
+    interval = max(FAILOVER_SAMPLE_INTERVAL_SECONDS, total_bytes / FAILOVER_SAMPLE_BYTES_PER_SECOND)
+    for schedule in schedules:
+        schedule.max_sample_interval = min(interval, MAX_SAMPLE_INTERVAL_SECONDS)

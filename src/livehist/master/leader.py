@@ -15,6 +15,7 @@ from livehist.catalog.cluster_scan import SiteLocation
 from livehist.catalog.friends import list_with_friends
 from livehist.catalog.service import CatalogService
 from livehist.control.commands import Send
+from livehist.control.parent import LEASE_SECONDS
 from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.chunk_access import ChunkAccess
@@ -26,7 +27,7 @@ from livehist.master.derived.publisher import Publisher
 from livehist.master.derived.references import ReferenceIndex
 from livehist.master.derived.stores import SiteStores
 from livehist.master.drains import Drains
-from livehist.master.epochs import space_epochs
+from livehist.master.epochs import shorten_sample_intervals, space_epochs
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
@@ -97,8 +98,8 @@ class Leader:
         self.tokens = TokenTable(store, settings.admin_token)
         self.catalog = Catalog(store, blobs, network, self._locate_sites)
         self.catalog_service = CatalogService(self.catalog, store.term, self._requests, blobs)
-        self.records_loaded = asyncio.Event()
-        self.is_loaded = False
+        self.started = asyncio.Event()
+        self._has_records = False
         self._settings = settings
         self._store = store
         self._blobs = blobs
@@ -147,7 +148,7 @@ class Leader:
             ChunkAccess(self._table, network, self._machine.children),
         )
         self._next_tick_at = -math.inf
-        self._early_reports: dict[str, Report] = {}  # The latest of each site, until `is_loaded`.
+        self._early_reports: dict[str, Report] = {}  # The latest of each site, until `started`.
 
     @property
     def machine(self) -> MasterMachine:
@@ -166,13 +167,13 @@ class Leader:
             self._term_log.load(),
             self._retention_clock.load(),
         )
-        self.records_loaded.set()
+        self._has_records = True
 
     async def start(self) -> None:
         """Start every loaded job, and only then serve nodes: a job that this leader does not know counts as ended."""
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
-        self.is_loaded = True
+        self.started.set()
         while self._early_reports:
             self.receive_report(self._early_reports.popitem()[1])
         self.tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
@@ -197,13 +198,13 @@ class Leader:
 
     def receive_report(self, report: Report) -> None:
         """A handshake needs no record, so it overlaps with loading."""
-        if self.records_loaded.is_set():
+        if self._has_records:
             if not self._foreign_sites.accept_report(report, self._term_log.cluster_id):
                 return
             for token in (report.term_token, *report.worker_term_tokens):
                 self._term_log.check_term_token(token)
             self.pools.trust_sender.answer_report(report)
-        if not self.is_loaded and report.parent_incarnation == self._machine.incarnation:
+        if not self.started.is_set() and report.parent_incarnation == self._machine.incarnation:
             self._early_reports[report.name] = report
             return
         self._record_telemetry(report)
@@ -310,7 +311,10 @@ class Leader:
         for job_id, schedule in machine.flush_schedules.items():
             schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
             schedule.needs_large_samples = self._get_committer(job_id).needs_batches(now)
+            schedule.is_watched = now < self._get_committer(job_id).query.watched_until
         space_epochs(machine.flush_schedules.values())
+        if len(self._settings.master_addresses) > 1:
+            shorten_sample_intervals(machine.flush_schedules.values())
         while self._derived.awaited_query_ids:
             if committer := self._runner.committers.get(self._derived.awaited_query_ids.pop()):
                 committer.request_save()
@@ -327,6 +331,8 @@ class Leader:
         metrics.QUERIES.labels(Status.QUEUED).set(self._runner.admission.count_queued())
 
     def _execute_commands(self) -> None:
+        # A successor may have taken over since the renewal, and saved chunks that a site still holds.
+        self._machine.lease_deadline = self._store.renewed_at + LEASE_SECONDS
         for command in self._machine.take_commands(get_time()):
             match command:
                 case Send(address, message):

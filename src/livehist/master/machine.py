@@ -78,6 +78,7 @@ class MasterMachine(Parent[ClusterJob]):
         # A master that is restored from a backup repeats its terms.
         super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
         self.may_time_out = True  # False while another master may reach sites that this one does not.
+        self.lease_deadline = math.inf  # No site's lease lasts longer.
         self.expects_workers: Callable[[], bool] = bool  # Whether a batch system is asked for them.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self._topology = Topology(self.children)
@@ -182,7 +183,7 @@ class MasterMachine(Parent[ClusterJob]):
                 self._send_flush_orders(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
-        directives = self.take_directives(math.inf, now)
+        directives = self.take_directives(self.lease_deadline - now, now)
         commands, self._commands = self._commands, []
         return [*commands, *directives]
 

@@ -5,6 +5,8 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import replace
+
 from livehist import metrics
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
@@ -23,6 +25,7 @@ from livehist.model.node_messages import (
     GetPeerState,
     LeaderUnreachable,
     MasterState,
+    PeerState,
     PreloadPlans,
     RelayedRequest,
     RelayPermit,
@@ -38,8 +41,6 @@ from livehist.transport.interface import Network, Reply, Request
 RESIGNATION_PAUSE_SECONDS = 0.5
 DISK_CHECK_INTERVAL_SECONDS = 1.0
 _TERM_ENDED = "the leader's term has ended"
-# These need no lease: they affect no job, and the leader confirms its term before it answers.
-_VIEW_REQUEST_TYPES = (client_messages.GetView, client_messages.ListQueries, client_messages.GetManifest)
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +63,7 @@ class MasterServer:
         is_disk_hung: Callable[[], bool] = bool,
         is_rejoining: Callable[[], bool] = bool,
         results: ResultStore | None = None,
+        is_host_silent: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self._settings = settings
         self._network = network
@@ -71,7 +73,14 @@ class MasterServer:
         self._is_disk_hung = is_disk_hung
         is_sole_master = len(settings.master_addresses) == 1
         self._election = Election(
-            metadata, settings.name, settings.address, is_sole_master, run_renewals, self._probe_master, is_rejoining
+            metadata,
+            settings.name,
+            settings.address,
+            is_sole_master,
+            run_renewals,
+            self._probe_master,
+            is_rejoining,
+            is_host_silent,
         )
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
@@ -82,14 +91,8 @@ class MasterServer:
     @property
     def leader(self) -> Leader | None:
         """The leader of the current term, once it has started and for as long as it has the lease."""
-        is_serving = self._leader is not None and self._leader.is_loaded and self._election.has_lease
+        is_serving = self._leader is not None and self._leader.started.is_set() and self._election.has_lease
         return self._leader if is_serving else None
-
-    @property
-    def _view_leader(self) -> Leader | None:
-        """Like `leader`, but also between its loading and its start."""
-        is_waiting = self._leader is not None and self._leader.records_loaded.is_set() and not self._leader.is_loaded
-        return self._leader if is_waiting else self.leader
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
@@ -136,13 +139,12 @@ class MasterServer:
                 )
             )
         if isinstance(request.message, GetPeerState) and request.user is None:
-            return Reply(self._peers.build_state())
-        is_view_request = isinstance(request.message, _VIEW_REQUEST_TYPES)
-        if is_view_request and isinstance(user := request.user, _UnverifiedUser) and self._leader is not None:
+            return Reply(replace(self._peers.build_state(), proposed_term=self._election.proposed_term))
+        if isinstance(user := request.user, _UnverifiedUser) and self._leader is not None:
             # A refused client would return only after the sites, whose batches then delay its view.
-            await self._leader.tasks.call(self._leader.records_loaded.wait(), NotLeaderError(_TERM_ENDED))
+            await self._leader.tasks.call(self._leader.started.wait(), NotLeaderError(_TERM_ENDED))
             request = request._replace(user=await self._verify_token(user.token))
-        leader = self._view_leader if is_view_request else self.leader
+        leader = self.leader
         if leader is None or isinstance(request.user, _UnverifiedUser):
             raise NotLeaderError(f"{self._settings.name} does not lead")
         # The request belongs to the term: a caller that disconnects cannot interrupt a commit, but the term's end does.
@@ -165,7 +167,7 @@ class MasterServer:
             self._network.send(report.follower_address, RelayPermit(report.token, user, self._settings.address))
 
     async def _verify_token(self, token: str) -> str:
-        if leader := self._view_leader:
+        if leader := self.leader:
             return leader.pools.find_user(token) or await leader.tokens.authenticate_user(token)
         user = _UnverifiedUser()
         user.token = token
@@ -195,13 +197,14 @@ class MasterServer:
         await run_all([self._peers.check_own_profile(), store.load_records()])
         await leader.load()
         logger.info("%s has loaded the records of term %d", self._settings.name, store.term)
-        await self._election.wait_for_lease_start()
         await leader.start()
         self._preloader.set_keys([])  # The jobs now reference their plans.
         await self._peers.check_isolation(leader.machine, store.term)
 
-    async def _probe_master(self, address: str) -> None:
-        await self._network.call(address, client_messages.GetLeader(), timeout=LEASE_SECONDS)
+    async def _probe_master(self, address: str, term: int) -> None:
+        response = await self._network.call(address, GetPeerState(), timeout=LEASE_SECONDS)
+        if response.get_message(PeerState).proposed_term < term:
+            raise UnavailableError(f"the master at {address} has restarted since term {term}")
 
     def _check_disk(self) -> None:
         if self._is_disk_hung():

@@ -64,6 +64,7 @@ class PeerState(Message):
     profile: dict[str, str]
     resigned_term: int = 0  # Its last term that ended for lack of a site.
     connected_term: int = 0  # Its last term in which no site reached only other masters.
+    proposed_term: int = 0  # The last one of its current process.
 
 
 class LeaderUnreachable(Message):

@@ -1,13 +1,15 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
-from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
+from livehist.errors import AuthenticationError, UnavailableError
 from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
 from livehist.model.client_messages import CreateToken, GetLeader, ListQueries
-from livehist.storage.metadata.election import LEASE_SECONDS, Election
-from livehist.transport.interface import Request
+from livehist.model.node_messages import PeerState
+from livehist.storage.metadata.election import Election
+from livehist.transport.interface import Request, Response
 from tests.unit.storage_fakes import MemoryBlobStore, MemoryMetadataStore, run_with_virtual_clock
 
 ADMIN_TOKEN = "administrator's token"
@@ -25,13 +27,13 @@ async def call_server(server, message, token=ADMIN_TOKEN):
     return (await server.handle_request(Request(message, b"", await server.authenticate_user(token)))).message
 
 
-async def replace_crashed_leader():
+async def replace_crashed_leader(network=None):
     """Return the election of the old leader, and its successor, which has not loaded its records yet."""
     metadata = MemoryMetadataStore({})
     election = Election(metadata, "a", "a:1", is_sole_master=False)
     await election.acquire()
     settings = LeaderSettings("b", "b:1", ["a:1", "b:1", "c:1"], [], ADMIN_TOKEN, {}, 1 << 30, None, 1 << 30)
-    server = MasterServer(settings, RefusingNetwork(), metadata, MemoryBlobStore())
+    server = MasterServer(settings, network or RefusingNetwork(), metadata, MemoryBlobStore())
     server.task = asyncio.create_task(server._run_terms())
     while (await call_server(server, GetLeader())).address != "b:1":
         await asyncio.sleep(0.001)
@@ -40,14 +42,21 @@ async def replace_crashed_leader():
 
 
 @run_with_virtual_clock
-async def test_successor_serves_reads_at_once_and_mutations_after_the_old_lease():
+async def test_successor_serves_before_the_old_lease_has_expired():
     old_election, server = await replace_crashed_leader()
     assert (await call_server(server, ListQueries())).queries == []
-    with pytest.raises(NotLeaderError):
-        await call_server(server, CreateToken("user", "x" * 16))
-    assert old_election.has_lease
-    await asyncio.sleep(LEASE_SECONDS)
+    assert server.leader is not None and old_election.has_lease
     await call_server(server, CreateToken("user", "x" * 16))
+
+
+@pytest.mark.parametrize(("proposed_term", "is_early"), [(0, True), (1, False)])
+@run_with_virtual_clock
+async def test_leader_that_answers_from_a_new_process_is_replaced_early(proposed_term, is_early):
+    async def answer_call(address, message, payload=(), *, timeout):
+        return Response(PeerState([], {}, proposed_term=proposed_term), b"")
+
+    old_election, _ = await replace_crashed_leader(SimpleNamespace(call=answer_call))
+    assert old_election.has_lease == is_early
 
 
 @run_with_virtual_clock

@@ -6,7 +6,12 @@ import time
 import pytest
 
 from livehist.errors import AuthenticationError, InvalidRequestError, NotLeaderError, UnavailableError
-from livehist.storage.metadata.election import LEASE_SECONDS, RESIGNATION_BACKOFF_SECONDS, Election
+from livehist.storage.metadata.election import (
+    HOST_SILENCE_SECONDS,
+    LEASE_SECONDS,
+    RESIGNATION_BACKOFF_SECONDS,
+    Election,
+)
 from livehist.storage.metadata.fenced import MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from livehist.tasks import cancel_tasks, run_in_own_loop
 from tests.unit.storage_fakes import MemoryMetadataStore, get_time, run_with_virtual_clock
@@ -28,28 +33,28 @@ class LossyMetadataStore(MemoryMetadataStore):
         raise UnavailableError("injected timeout")
 
 
-def create_election(store, name, is_sole_master=False, probe_master=None):
-    return Election(store, name, f"{name}:1", is_sole_master, probe_master=probe_master)
+def create_election(store, name, is_sole_master=False, probe_master=None, is_host_silent=False):
+    return Election(store, name, f"{name}:1", is_sole_master, None, probe_master, bool, lambda _: is_host_silent)
 
 
-async def answer_probe(address):
+async def answer_probe(address, term):
     await asyncio.sleep(0.04)
 
 
-async def ignore_probe(address):
+async def ignore_probe(address, term):
     await asyncio.sleep(1000)
 
 
-async def refuse_probe(address):
+async def refuse_probe(address, term):
     raise UnavailableError(f"cannot connect to {address}")
 
 
 class LeaderAndFollower:
-    async def start(self, probe_master=answer_probe):
+    async def start(self, probe_master=answer_probe, is_host_silent=False):
         self.entries = {}
         self.stores = [MemoryMetadataStore(self.entries) for _ in range(2)]
         self.leader = create_election(self.stores[0], "a")
-        self.follower = create_election(self.stores[1], "b", probe_master=probe_master)
+        self.follower = create_election(self.stores[1], "b", probe_master=probe_master, is_host_silent=is_host_silent)
         self.fenced = await self.leader.acquire()
         self.holding = asyncio.create_task(self.leader.hold(self.fenced))
         self.acquiring = asyncio.create_task(self.follower.acquire())
@@ -57,10 +62,13 @@ class LeaderAndFollower:
         return self
 
 
+@pytest.mark.parametrize(
+    ("probe_master", "is_host_silent"), [(answer_probe, False), (answer_probe, True), (ignore_probe, False)]
+)
 @pytest.mark.parametrize("stalled_count", [1, 2])
 @run_with_virtual_clock
-async def test_leader_survives_stalls_of_two_seconds(stalled_count):
-    masters = await LeaderAndFollower().start()
+async def test_leader_survives_stalls_of_two_seconds(stalled_count, probe_master, is_host_silent):
+    masters = await LeaderAndFollower().start(probe_master, is_host_silent)
     for _ in range(20):
         for is_available, duration in [(False, 2), (True, 2.03)]:
             for store in masters.stores[:stalled_count]:
@@ -70,55 +78,36 @@ async def test_leader_survives_stalls_of_two_seconds(stalled_count):
     assert masters.leader.leader_address == masters.follower.leader_address == "a:1"
 
 
+@pytest.mark.parametrize(("probe_master", "min_seconds"), [(refuse_probe, 0.6), (ignore_probe, HOST_SILENCE_SECONDS)])
 @run_with_virtual_clock
-async def test_leader_that_refuses_connections_is_replaced_early_without_overlapping_leases():
-    masters = await LeaderAndFollower().start(refuse_probe)
+async def test_leader_whose_process_or_host_is_gone_is_replaced_early(probe_master, min_seconds):
+    masters = await LeaderAndFollower().start(probe_master, is_host_silent=True)
     assert not masters.acquiring.done()  # The leader still renews its lease.
     masters.stores[0].is_available = False
-    start_time = get_time()
-    await masters.acquiring
-    assert get_time() - start_time < LEASE_SECONDS / 2
-    assert masters.leader.has_lease
-    while not masters.follower.has_lease:
-        await asyncio.sleep(0.01)
-    assert not masters.leader.has_lease
-    assert get_time() - start_time < LEASE_SECONDS + 0.3
+    fenced = await masters.acquiring
+    assert masters.follower.has_lease
+    assert min_seconds <= fenced.renewed_at - masters.fenced.renewed_at < min_seconds + 0.4
 
 
 @run_with_virtual_clock
-async def test_early_successor_does_not_vacate_its_term_during_the_previous_lease():
-    masters = await LeaderAndFollower().start(refuse_probe)
-    masters.stores[0].is_available = False
-    await masters.follower.resign(await masters.acquiring)
-    assert not masters.leader.has_lease
+async def test_failed_probe_does_not_shorten_the_lease_of_a_later_renewal():
+    async def refuse_first_probe(address, term):
+        if not masters.stores[1].is_available:
+            raise UnavailableError(f"cannot connect to {address}")
 
-
-@pytest.mark.parametrize("name", ["b", "c"], ids=["restarted", "replaced"])
-@run_with_virtual_clock
-async def test_previous_lease_is_respected_after_a_crash_of_the_early_successor(name):
-    masters = await LeaderAndFollower().start(refuse_probe)
-    masters.stores[0].is_available = False
-    holding = asyncio.create_task(masters.follower.hold(await masters.acquiring))
-    await asyncio.sleep(0.3)
-    await cancel_tasks([holding])
-    election = create_election(masters.stores[1], name, probe_master=refuse_probe)
-    holding = asyncio.create_task(election.hold(await election.acquire()))
-    assert masters.leader.has_lease
-    async with asyncio.timeout(LEASE_SECONDS):
-        while not election.has_lease:
-            await asyncio.sleep(0.01)
-    assert not masters.leader.has_lease
-
-    await asyncio.sleep(0.5)
-    await cancel_tasks([holding])
-    restarted = create_election(masters.stores[1], name)
-    await restarted.acquire()
-    assert restarted.has_lease
+    masters = LeaderAndFollower()
+    await masters.start(refuse_first_probe)
+    for stalled_store in reversed(masters.stores):
+        stalled_store.is_available = False
+        await asyncio.sleep(2)
+        stalled_store.is_available = True
+        await asyncio.sleep(2)
+    assert not masters.acquiring.done()
 
 
 @run_with_virtual_clock
 async def test_follower_waits_for_the_lease_of_a_leader_that_rejects_its_probe():
-    async def reject_probe(address):
+    async def reject_probe(address, term):
         raise AuthenticationError("the cluster_secret is invalid")
 
     masters = await LeaderAndFollower().start(reject_probe)
@@ -322,7 +311,7 @@ async def test_stale_read_does_not_confirm_a_leader_whose_lease_has_expired():
     fenced = await election.acquire()
     holder = asyncio.create_task(election.hold(fenced))
     await fenced.confirm_leadership()
-    await asyncio.sleep(LEASE_SECONDS)
+    await asyncio.sleep(HOST_SILENCE_SECONDS)
     confirmation = asyncio.create_task(fenced.confirm_leadership())
     await asyncio.sleep(1)
     await cancel_tasks([holder])

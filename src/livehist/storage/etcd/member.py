@@ -55,6 +55,7 @@ _ALL_PEERS_TIMEOUT_SECONDS = 1.5
 _SECOND_PEER_TIMEOUT_SECONDS = 0.4  # Longer than the interval between announcements.
 _FIRST_VALIDATION_TIMEOUT_SECONDS = 0.7
 _RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Two running peers that have not answered by then need this member for a quorum.
+_PEER_SILENCE_SECONDS = 0.8
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
 _MIN_HEALTHY_UPTIME_SECONDS = 30.0
@@ -121,6 +122,13 @@ class EtcdMember:
 
     def is_rejoining(self) -> bool:
         return self._state_file.state.phase in (Phase.EMPTY, Phase.STALE, Phase.LEARNER)
+
+    def is_peer_silent(self, name: str) -> bool:
+        """Return whether the host of `name` has stopped answering announcements, which needs no quorum and no disk."""
+        gateways = (
+            gateway for peer, gateway in zip(self._peers, self._peer_gateways, strict=True) if peer.name == name
+        )
+        return any(get_time() > gateway.answered_at + _PEER_SILENCE_SECONDS for gateway in gateways)
 
     async def can_vote(self) -> bool:
         with contextlib.suppress(UnavailableError):

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import io
+import math
 import ssl
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
@@ -39,6 +40,7 @@ class EtcdGateway:
     def __init__(
         self, endpoint: str, ssl_context: ssl.SSLContext | None, get_cluster_id: Callable[[], str] = str
     ) -> None:
+        self.answered_at = -math.inf  # A refusal is an answer too.
         self._get_cluster_id = get_cluster_id
         self._url = f"{'https' if ssl_context else 'http'}://{endpoint}"
         self._ssl_context = ssl_context
@@ -58,9 +60,11 @@ class EtcdGateway:
             self._timeout = min(2 * base_timeout, _MAX_TIMEOUT_SECONDS)
             raise UnavailableError(f"etcd at {self._url} did not answer {method} in {base_timeout:.1f} s") from None
         except aiohttp.ClientConnectorError as error:
+            self.answered_at = get_time()
             raise _NotDeliveredError(f"cannot connect to etcd at {self._url}: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"the connection to etcd at {self._url} failed: {error}") from error
+        self.answered_at = get_time()
         if status != HTTPStatus.OK:
             is_undelivered = status == HTTPStatus.NOT_FOUND or b"rpc not supported for learner" in content
             error_type = _NotDeliveredError if is_undelivered else UnavailableError

@@ -6,6 +6,7 @@ import functools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Coroutine
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -23,8 +24,8 @@ RESIGNATION_BACKOFF_SECONDS = 6.0
 MAX_STALL_SECONDS = 5.0  # Renewals pause once the leader's event loop has not run for this long.
 _POLL_INTERVAL_SECONDS = 0.2
 _RENEWAL_INTERVAL_SECONDS = 0.25
-_CRASH_SILENCE_SECONDS = 0.6  # After this long without a renewal, followers probe whether the leader has crashed.
-_CRASH_PROBE_TIMEOUT_SECONDS = 0.5
+_CRASH_SILENCE_SECONDS = 0.6  # After this long without a renewal, followers probe the leader.
+HOST_SILENCE_SECONDS = 1.2  # After this long, they replace it if neither it nor anything else on its host answers.
 _MAX_CLOCK_RATE_RATIO = 1.5
 _PREFIX = "election/"
 _LEADER_KEY = _PREFIX + "leader"
@@ -41,6 +42,13 @@ class _LeaderRecord(Struct, frozen=True):
     term: int
     name: str
     address: str | None  # None after a resignation
+
+
+class _FailedProbe(NamedTuple):
+    """If the leader has sent no renewal since `started_at`, its last one lasts only `lease_seconds`."""
+
+    started_at: float
+    lease_seconds: float
 
 
 def _decode_record(value: bytes | None) -> _LeaderRecord:
@@ -61,9 +69,12 @@ async def read_leader_name(metadata: MetadataStore) -> str | None:
 class Election:
     """One master's candidacy. `leader_address` is current while `acquire` or `hold` runs.
 
-    Without `run_renewals`, the lease is renewed on the caller's event loop. `probe_master(address)` raises
-    `UnavailableError` if the connection is refused or reset. Such a leader is replaced before its lease expires, and
-    its successor's lease starts only then. See journal/loaded-failover.md. No term is proposed while `is_rejoining()`.
+    Without `run_renewals`, the lease is renewed on the caller's event loop. No term is proposed while `is_rejoining()`.
+
+    A leader is replaced before its lease expires if `probe_master(address, term)` raises `UnavailableError`, as it does
+    when the term's process has ended, or if the probe times out and `is_host_silent(name)`. A process that is merely
+    stalled keeps its lease. Two leaders may then have one, so neither grants anything that lasts from a later time than
+    `FencedStore.renewed_at`. See journal/failover.md.
     """
 
     def __init__(
@@ -73,24 +84,27 @@ class Election:
         address: str,
         is_sole_master: bool,
         run_renewals: RenewalRunner | None = None,
-        probe_master: Callable[[str], Awaitable[object]] | None = None,
+        probe_master: Callable[[str, int], Awaitable[object]] | None = None,
         is_rejoining: Callable[[], bool] = bool,
+        is_host_silent: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self.leader_address: str | None = None
+        self.proposed_term = 0  # the latest of this process
         self._metadata = metadata
         self._run_renewals = run_renewals or (lambda send_renewals: send_renewals(metadata))
         self._probe_master = probe_master
         self._is_rejoining = is_rejoining
+        self._is_host_silent = is_host_silent
         self._name = name
         self._address = address
         self._is_sole_master = is_sole_master
         self._observed_entries: dict[str, bytes | None] = {}
-        self._renewed_at = math.inf  # the latest time at which the observed renewal can have been sent
+        self._renewed_at = -math.inf  # the latest time at which the observed renewal can have been sent
         self._renewal_timestamp = -math.inf  # that time on the leader's clock
-        self._timestamp_keys: set[str] = set()  # deleted by the next renewal after `_lease_start_time`
-        self._takeover_time = -math.inf  # when the observed leader's lease expires
-        self._lease_start_time = -math.inf  # when the lease of a leader that this master replaced early expires
-        self._lease_expiry_time = -math.inf  # when this master's lease expires
+        self._timestamp_keys: set[str] = set()  # deleted by the next renewal
+        self._failed_probe = _FailedProbe(-math.inf, LEASE_SECONDS)
+        self._has_failed_probe = asyncio.Event()
+        self._proposed_at = -math.inf
         self._backoff_end_time = -math.inf
         self._stall_deadline = -math.inf
         self._proposed_record: _LeaderRecord | None = None
@@ -98,17 +112,20 @@ class Election:
 
     @property
     def has_lease(self) -> bool:
-        """Whether this master leads, and no other master whose clock has the same rate can have a lease."""
         if self._fenced is None or self._fenced.end_reason is not None:
             return False
-        return self._is_sole_master or self._lease_start_time <= get_time() < self._lease_expiry_time
+        return get_time() < self._fenced.renewed_at + LEASE_SECONDS
 
-    async def wait_for_lease_start(self) -> None:
-        if (remaining_seconds := self._lease_start_time - get_time()) > 0:
-            await asyncio.sleep(remaining_seconds)
+    @property
+    def _takeover_time(self) -> float:
+        started_at, lease_seconds = self._failed_probe
+        return self._renewed_at + (lease_seconds if started_at > self._renewed_at else LEASE_SECONDS)
 
     async def acquire(self) -> FencedStore:
         """Follow the current leader, and return once this master has begun a new term."""
+        return self._begin_term(await run_with_background(self._win_term(), self._probe_silent_leader()))
+
+    async def _win_term(self) -> int:
         has_failed = False
         while True:
             try:
@@ -118,23 +135,44 @@ class Election:
                 if 0 < (remaining_seconds := self._takeover_time - get_time()) < 2 * _POLL_INTERVAL_SECONDS:
                     await asyncio.sleep(remaining_seconds + 0.001)
                 if record != self._proposed_record and self._can_take_over(record):
-                    if self._has_restarted_before_lease_start(record):
-                        self._lease_start_time = self._takeover_time
-                    record = await self._propose_term(record)
-                elif record != self._proposed_record and await self._has_leader_crashed():
-                    self._lease_start_time = self._takeover_time
                     record = await self._propose_term(record)
                 if record == self._proposed_record:
-                    return self._begin_term(record.term)
+                    return record.term
                 if record == self._build_record(record.term) and get_time() < self._backoff_end_time:
                     await self._vacate_term(record.term)
             except UnavailableError as error:
                 if not has_failed:
                     logger.info("%s cannot reach the metadata store: %s", self._name, error)
                 has_failed = True
-                if get_time() >= self._takeover_time:
+                if get_time() >= self._renewed_at + LEASE_SECONDS:
                     self.leader_address = None
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            self._has_failed_probe.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_POLL_INTERVAL_SECONDS):
+                    await self._has_failed_probe.wait()
+
+    async def _probe_silent_leader(self) -> None:
+        """This overlaps with etcd's election, during which no read returns. A wrong verdict costs only a failover."""
+        while True:
+            await asyncio.sleep(max(self._renewed_at + _CRASH_SILENCE_SECONDS - get_time(), _POLL_INTERVAL_SECONDS))
+            started_at, record = get_time(), _decode_record(self._observed_entries.get(_LEADER_KEY))
+            is_due = self._renewed_at + _CRASH_SILENCE_SECONDS - 0.001 <= started_at < self._takeover_time
+            if not (is_due and self._probe_master and self.leader_address):
+                continue
+            try:
+                async with asyncio.timeout(HOST_SILENCE_SECONDS - _CRASH_SILENCE_SECONDS):
+                    await self._probe_master(self.leader_address, record.term)
+            except UnavailableError:
+                self._record_failed_probe(_FailedProbe(started_at, _CRASH_SILENCE_SECONDS))
+            except TimeoutError:
+                if self._is_host_silent(record.name):
+                    self._record_failed_probe(_FailedProbe(started_at, HOST_SILENCE_SECONDS))
+            except LivehistError:  # It rejects the handshake.
+                pass
+
+    def _record_failed_probe(self, probe: _FailedProbe) -> None:
+        self._failed_probe = probe
+        self._has_failed_probe.set()
 
     async def hold(self, fenced: FencedStore) -> None:
         """Renew the lease until the term ends. Cancellation ends the term."""
@@ -151,7 +189,6 @@ class Election:
         fenced.end_term("the master resigned")
         self.leader_address = None
         self._backoff_end_time = get_time() + RESIGNATION_BACKOFF_SECONDS
-        await self.wait_for_lease_start()  # The next leader waits for no lease.
         with contextlib.suppress(UnavailableError):  # repeated by `acquire`
             await self._vacate_term(fenced.term)
 
@@ -170,53 +207,32 @@ class Election:
         record = _decode_record(entries[_LEADER_KEY])
         if entries != self._observed_entries:
             self._timestamp_keys = {key for key in snapshot if key.startswith(_TIMESTAMP_PREFIX)}
-            if entries[_LEADER_KEY] != self._observed_entries.get(_LEADER_KEY):
+            if entries[_LEADER_KEY] != self._observed_entries.get(_LEADER_KEY, b""):
                 self._renewed_at = math.inf
             self._observed_entries = entries
-            self._update_takeover_time(record.term)
+            self._update_renewal_time(record.term)
         self.leader_address = None if record.name == self._name else record.address
         return record
 
-    def _update_takeover_time(self, term: int) -> None:
+    def _update_renewal_time(self, term: int) -> None:
         """If etcd's leader fails with the master, the last renewal is seen late. Its timestamp shows its age."""
         prefix = f"{_TIMESTAMP_PREFIX}{term}:"
         timestamps = [float(key.removeprefix(prefix)) for key in self._timestamp_keys if key.startswith(prefix)]
         previous, self._renewal_timestamp = self._renewal_timestamp, max(timestamps, default=-math.inf)
         gap = max(0.0, self._renewal_timestamp - previous) if timestamps else math.inf
         self._renewed_at = min(get_time(), self._renewed_at + _MAX_CLOCK_RATE_RATIO * gap)
-        self._takeover_time = self._renewed_at + LEASE_SECONDS
 
     def _can_take_over(self, record: _LeaderRecord) -> bool:
         now = get_time()
         is_vacant = record.address is None or record.name == self._name or now >= self._takeover_time
         return self._is_sole_master or (is_vacant and now >= self._backoff_end_time and not self._is_rejoining())
 
-    def _has_restarted_before_lease_start(self, record: _LeaderRecord) -> bool:
-        """A leader keeps the timestamps of earlier terms until their leases have expired."""
-        prefix = f"{_TIMESTAMP_PREFIX}{record.term}:"
-        is_own_term = record.name == self._name and record.address is not None and not self._is_sole_master
-        return is_own_term and any(not key.startswith(prefix) for key in self._timestamp_keys)
-
-    async def _has_leader_crashed(self) -> bool:
-        """A wrong answer costs a failover or the wait for the lease, but no safety."""
-        earliest_time = max(self._renewed_at + _CRASH_SILENCE_SECONDS, self._backoff_end_time)
-        is_due = earliest_time <= get_time() < self._takeover_time - _CRASH_PROBE_TIMEOUT_SECONDS
-        if is_due and self._probe_master and self.leader_address and not self._is_rejoining():
-            try:
-                async with asyncio.timeout(_CRASH_PROBE_TIMEOUT_SECONDS):
-                    await self._probe_master(self.leader_address)
-            except UnavailableError:
-                return True
-            except (TimeoutError, LivehistError):  # It is paused, busy or partitioned, or rejects the handshake.
-                pass
-        return False
-
     async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
         """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
         record = self._proposed_record = self._build_record(current_record.term + 1)
         logger.info("%s proposes term %d", self._name, record.term)
         writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
-        self._lease_expiry_time = get_time() + LEASE_SECONDS
+        self.proposed_term, self._proposed_at = record.term, get_time()
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
             if await self._metadata.transact(self._observed_entries, writes):
                 return record
@@ -226,7 +242,7 @@ class Election:
         logger.info("%s leads in term %d", self._name, term)
         self._proposed_record = None
         self.leader_address = self._address
-        self._fenced = FencedStore(self._metadata, term)
+        self._fenced = FencedStore(self._metadata, term, math.inf if self._is_sole_master else self._proposed_at)
         return self._fenced
 
     async def _poll_fence(self, fenced: FencedStore) -> None:
@@ -238,8 +254,8 @@ class Election:
 
     async def _keep_lease(self, fenced: FencedStore) -> None:
         self._extend_stall_deadline()
-        fenced.is_lease_expired = lambda: get_time() >= self._lease_expiry_time
-        renewals = self._run_renewals(functools.partial(self._send_renewals, fenced.term))
+        fenced.is_lease_expired = lambda: get_time() >= fenced.renewed_at + HOST_SILENCE_SECONDS
+        renewals = self._run_renewals(functools.partial(self._send_renewals, fenced))
         fenced.end_term(await run_with_background(renewals, self._report_liveness()))
 
     def _extend_stall_deadline(self) -> None:
@@ -250,18 +266,18 @@ class Election:
             await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
             self._extend_stall_deadline()
 
-    async def _send_renewals(self, term: int, metadata: MetadataStore) -> str:
+    async def _send_renewals(self, fenced: FencedStore, metadata: MetadataStore) -> str:
         """Return the reason why the lease is lost.
 
         Renewals overlap, because etcd does not answer a request that it forwarded to a failed etcd leader.
         """
-        first_deadline = get_time() + LEASE_SECONDS  # The lease of the takeover may have expired already.
+        start_time = get_time()  # The lease of the takeover may have expired already.
         renewals = TaskSet()
 
         async def start_renewals() -> None:
-            while get_time() < max(first_deadline, self._lease_expiry_time):
+            while get_time() < max(start_time, fenced.renewed_at) + LEASE_SECONDS:
                 if get_time() < self._stall_deadline:
-                    renewals.spawn(self._renew_lease(term, metadata))
+                    renewals.spawn(self._renew_lease(fenced, metadata))
                 await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
 
         try:
@@ -270,11 +286,11 @@ class Election:
             return str(error)
         return f"the lease was not renewed for {LEASE_SECONDS:g} s"
 
-    async def _renew_lease(self, term: int, metadata: MetadataStore) -> None:
-        sent_at = get_time()
+    async def _renew_lease(self, fenced: FencedStore, metadata: MetadataStore) -> None:
+        term, sent_at = fenced.term, get_time()
         conditions = {_LEADER_KEY: encode(self._build_record(term))}
         value = f"{term}:{sent_at}"
-        previous_keys = sorted(self._timestamp_keys) if sent_at >= self._lease_start_time else []
+        previous_keys = sorted(self._timestamp_keys)
         self._timestamp_keys.add(_TIMESTAMP_PREFIX + value)
         writes = {**dict.fromkeys(previous_keys), _TIMESTAMP_PREFIX + value: b"", _RENEWAL_KEY: value.encode()}
         try:
@@ -284,4 +300,4 @@ class Election:
         if not is_renewed:
             raise NotLeaderError("another term has begun")
         self._timestamp_keys.difference_update(previous_keys)
-        self._lease_expiry_time = max(self._lease_expiry_time, sent_at + LEASE_SECONDS)
+        fenced.renewed_at = max(fenced.renewed_at, sent_at)

@@ -7,6 +7,7 @@ it takes over. A transaction therefore takes effect at most once, in order, and 
 import asyncio
 import contextlib
 import functools
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple, TypeVar
@@ -40,10 +41,14 @@ class _Commit(NamedTuple):
 
 
 class FencedStore:
-    """Created by `Election.acquire`, which has set the fence key to `encode_fence(term, 0)`."""
+    """Created by `Election.acquire`, which has set the fence key to `encode_fence(term, 0)`.
 
-    def __init__(self, metadata: MetadataStore, term: int) -> None:
+    No later term had begun at `renewed_at`, so every commit of a later term follows that time.
+    """
+
+    def __init__(self, metadata: MetadataStore, term: int, renewed_at: float = math.inf) -> None:
         self.term = term
+        self.renewed_at = renewed_at
         self.end_reason: str | None = None
         self.is_lease_expired: Callable[[], bool] = bool
         self._metadata = metadata
