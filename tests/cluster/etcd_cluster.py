@@ -1,4 +1,4 @@
-"""Three real etcd members on a loopback address, with mutual TLS."""
+"""Real etcd members on a loopback address, with mutual TLS."""
 
 import asyncio
 import contextlib
@@ -50,15 +50,15 @@ async def wait_until(predicate):
 class EtcdCluster:
     """Stopping a member sends SIGKILL to its etcd."""
 
-    def __init__(self, directory, *, has_tls=True, **member_options):
+    def __init__(self, directory, *, names="abc", has_tls=True, **member_options):
         self.directory = directory
         self.member_options = member_options
         self.tls = create_tls_files(directory) if has_tls else None
         self.ssl_context = self.tls and self.tls.create_context(is_server=False)
-        self.peers = {name: EtcdPeer(name, HOST, reserve_port(), reserve_port()) for name in "abc"}
+        self.peers = {name: EtcdPeer(name, HOST, reserve_port(), reserve_port()) for name in names}
         self.gateways = {name: EtcdGateway(peer.endpoint, self.ssl_context) for name, peer in self.peers.items()}
         self.stores = []
-        self.store = self.create_store("abc")
+        self.store = self.create_store(names)
         self.members, self.tasks = {}, {}
         self.saved_entries = {}
         self.key_indices = itertools.count()
@@ -75,9 +75,10 @@ class EtcdCluster:
         self.stores.append(EtcdStore([self.peers[name].endpoint for name in names], self.ssl_context))
         return self.stores[-1]
 
-    def start_members(self, names):
+    def start_members(self, names, listed_names=None):
+        peers = [self.peers[name] for name in listed_names or self.peers]
         for name in names:
-            member = EtcdMember(name, list(self.peers.values()), self.directory / name, self.tls, **self.member_options)
+            member = EtcdMember(name, peers, self.directory / name, self.tls, **self.member_options)
             self.members[name], self.tasks[name] = member, asyncio.create_task(member.run())
 
     async def stop_members(self, names):
@@ -88,9 +89,9 @@ class EtcdCluster:
                 await self.tasks.pop(name)
 
     async def bootstrap_members(self):
-        self.start_members("abc")
+        self.start_members(self.peers)
         await self.save_entry()
-        return await self.wait_for_voters("abc")
+        return await self.wait_for_voters(self.peers)
 
     def find_process(self, name):
         for process in psutil.Process().children(recursive=True):

@@ -110,7 +110,7 @@ def start_cluster(
     state_directory: StateDirectory = DEFAULT_STATE_DIRECTORY,
     workers_per_site: Annotated[int, Option(min=1)] = 2,
     slots_per_worker: Annotated[int, Option(min=1)] = 1,
-    master_count: Annotated[int, Option(help="1 with SQLite, or 3 with etcd.")] = 1,
+    master_count: Annotated[int, Option(help="1 with SQLite, or 3 or 5 with etcd.")] = 1,
     wan_rtt_ms: Annotated[float | None, Option(help="Emulated round trip. Default: 40, or 0 with one site.")] = None,
     wan_mbit_s: Annotated[float | None, Option(help="Emulated link rate; 0 is unlimited. Default: 1000.")] = None,
     readers: Annotated[

@@ -25,7 +25,7 @@ from livehist.deploy.local_plan import LocalPlanner
 from livehist.deploy.node_group import Node, NodeGroup
 from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
-from livehist.deploy.topology import CONTROL_SITE
+from livehist.deploy.topology import CONTROL_SITE, MASTER_COUNTS
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError
 from livehist.model.files import Readers, is_url
 
@@ -49,7 +49,7 @@ class LocalCluster:
         wan_rtt_ms: The round-trip time between sites. The default is 40, or 0 with a single site.
         wan_mbit_s: The cap on each direction of each pair of sites; 0 means none. The default is 1000, or 0 with a
             single site.
-        master_count: 1 runs a master with SQLite at a site of its own; 3 runs masters with etcd at the first sites.
+        master_count: 1 runs a master with SQLite at a site of its own; 3 or 5 run with etcd at the first sites.
         worker_roots: For each site, the node-local directories of its first, second, ... worker.
         execution_log: Whether each worker records the chunks that it runs in `execution_log_directory`.
         node_settings: For each role, values that replace those in its nodes' configuration.
@@ -296,8 +296,8 @@ def _check_arguments(sites: Collection[str], slots_per_worker: int, master_count
             raise InvalidRequestError(f"site name {site!r} is reserved or has characters other than A-Z a-z 0-9 _ . -")
     if slots_per_worker < 1:
         raise InvalidRequestError(f"slots_per_worker must be at least 1, not {slots_per_worker}")
-    if master_count not in (1, 3):
-        raise InvalidRequestError(f"master_count must be 1 or 3, not {master_count}")
+    if master_count not in MASTER_COUNTS:
+        raise InvalidRequestError(f"master_count must be 1, 3 or 5, not {master_count}")
     for role in roles:
         if role not in get_args(Role):
             raise InvalidRequestError(f"a key of node_settings must be one of {get_args(Role)}, not {role!r}")

@@ -20,6 +20,7 @@ from livehist.deploy.files import get_index_directory, get_node_state_directory,
 from livehist.deploy.ports import PortReservations
 from livehist.deploy.service_process import ServiceProcess
 from livehist.deploy.topology import CONTROL_SITE, order_submaster_addresses
+from livehist.errors import InvalidRequestError
 from livehist.model.files import ALL_USERS, Readers, StorageRoot, is_url
 from livehist.model.urls import is_http_url
 from livehist.system.hash_secret import get_hash_secret
@@ -60,7 +61,12 @@ class LocalPlanner:
         self._worker_count_by_site = dict.fromkeys(location_by_site, 0)
 
     def build_masters(self, master_count: int) -> list[MasterConfig]:
-        sites = [CONTROL_SITE] if master_count == 1 else [*self._location_by_site, CONTROL_SITE, CONTROL_SITE]
+        if (
+            master_count == 3
+            and Path(get_node_state_directory(self._state_directory, "master", "master-3"), "etcd").exists()
+        ):
+            raise InvalidRequestError(f"{self._state_directory} belongs to a cluster with master_count=5, not 3")
+        sites = [*(self._location_by_site if master_count > 1 else ()), *[CONTROL_SITE] * master_count]
         nodes = [self._allocate_node("master", f"master-{index}", sites[index]) for index in range(master_count)]
         self._master_addresses = [node["address"] for node in nodes]
         masters = [

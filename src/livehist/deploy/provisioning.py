@@ -148,7 +148,8 @@ def _check_masters(
     previous, masters = ([c for c in items if isinstance(c, MasterConfig)] for items in (previous_configs, configs))
     has_etcd = any(master.etcd for master in (*previous, *masters))
     old, new = (sorted(c.address if has_etcd else c.name for c in items) for items in (previous, masters))
-    if previous and old != new and (has_etcd or topology.masters is None):
+    is_growing = len(old) > 1 and set(old) < set(new) and all(master.etcd for master in (*previous, *masters))
+    if previous and old != new and not is_growing and (has_etcd or topology.masters is None):
         raise InvalidRequestError(
             f"the topology would replace the masters {old} by {new}, which lack the cluster's state. Keep base_port, "
             f"and list the current hosts in masters. Without any state, delete {directory.path}"

@@ -35,6 +35,7 @@ from livehist.errors import InvalidRequestError
 from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, join_address, split_address
 
+MASTER_COUNTS = (1, 3, 5)
 FAILOVER_GROUP_SIZE = 10  # Workers that fail over to the same sub-master, where they can read each other's disks.
 CONTROL_SITE = "livehist-control"
 
@@ -203,8 +204,8 @@ class TopologyPlanner:
             hosts = [split_address(address)[0] for address in addresses]
         if self._topology.masters is None and not (hosts and site_by_host.keys() >= set(hosts)):
             hosts = list(itertools.islice(itertools.cycle(site_by_host), 1 if len(site_by_host) == 1 else 3))
-        if len(hosts) not in (1, 3):
-            raise InvalidRequestError(f"masters must list 1 or 3 hosts, not {len(hosts)}")
+        if len(hosts) not in MASTER_COUNTS:
+            raise InvalidRequestError(f"masters must list 1, 3 or 5 hosts, not {len(hosts)}")
         return [(site_by_host.get(host, CONTROL_SITE), host) for host in hosts]
 
     def _build_masters(self, admin_token: str) -> list[MasterConfig]:

@@ -75,14 +75,16 @@ class Drains:
         del others[target]
         if not others:  # A sole master has no successor.
             return True
-        if addresses := [replica.address for replica, state in others.items() if not (state and state.can_vote)]:
+        voters = [replica for replica, state in others.items() if state and state.can_vote]
+        if len(voters) <= len(self._replicas) // 2:
+            addresses = [replica.address for replica in others if replica not in voters]
             self._record_wait(name, (len(addresses), 0), f"the master at {addresses[0]} is down or cannot vote")
             return False
         if target.is_reachable and not target.is_listed:  # A new leader does not know its blobs yet.
             return False
         self._blobs.require_all_copies()
-        if not all(await run_all(_has_blobs_of(target, replica) for replica in others)):
-            count = sum(len(target.stored_names & replica.missing_names) for replica in others)
+        if not all(await run_all(_has_blobs_of(target, replica) for replica in voters)):
+            count = sum(len(target.stored_names & replica.missing_names) for replica in voters)
             cause = f"the other masters lack {count:,} of its blobs" if count else "another master lists no blobs"
             self._record_wait(name, (0, count or sys.maxsize), cause)
             return False

@@ -97,19 +97,20 @@ class Peers:
                 raise NotLeaderError(f"for {ISOLATION_TIMEOUT_SECONDS:g} s, {isolated} have reached only other masters")
 
     async def check_majority(self, replicas: list[Replica]) -> None:
-        """Raise `NotLeaderError` once no other master's blob store has answered for a timeout.
+        """Raise `NotLeaderError` once too few other masters' blob stores for a majority have answered for a timeout.
 
-        Nothing can be saved then. The others may be down and not cut off, so the timeout doubles until one answers.
+        Nothing can be saved then. The others may be down and not cut off, so the timeout doubles until they answer.
         """
         peers, failed_seconds = [replica for replica in replicas if replica.address != self._settings.address], 0.0
         while failed_seconds < self._peer_timeout:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            is_isolated = peers and not any(peer.is_reachable for peer in peers)
+            is_isolated = sum(peer.is_reachable for peer in peers) < len(replicas) // 2
             failed_seconds = failed_seconds + POLL_INTERVAL_SECONDS if is_isolated else 0.0
-            if any(peer.is_listed for peer in peers):
+            if sum(peer.is_listed for peer in peers) >= len(replicas) // 2:
                 self._peer_timeout = MIN_PEER_TIMEOUT_SECONDS
         self._peer_timeout = min(2 * self._peer_timeout, MAX_PEER_TIMEOUT_SECONDS)
-        raise NotLeaderError(f"for {failed_seconds:g} s, no other master has answered")
+        subject = "at most one" if len(replicas) > 3 else "no"
+        raise NotLeaderError(f"for {failed_seconds:g} s, {subject} other master has answered")
 
     async def poll_connected_term(self) -> None:
         """A leader's `connected_term` is lost with its process, so a master that has resigned asks for it early."""

@@ -125,7 +125,7 @@ def test_adding_workers_keeps_existing_nodes_and_credentials(tmp_path):
 @pytest.mark.parametrize(
     ("topology", "expected_text"),
     [
-        (build_topology(2, 1, masters=["a", "b"]), "1 or 3 hosts"),
+        (build_topology(2, 1, masters=["a", "b"]), "1, 3 or 5 hosts"),
         (build_topology(0, 0), "sites"),
         (Topology(sites={"a": SiteSpec(submaster="head:7400", workers=[])}), "submaster"),
         (

@@ -35,6 +35,20 @@ async def test_master_is_not_drained_before_its_blobs_are_listed():
     assert await drains.drain_node("c")
 
 
+@pytest.mark.parametrize(("voters", "expected"), [("abcd", True), ("abce", True), ("abe", False)])
+@run_with_virtual_clock
+async def test_one_of_five_masters_is_drained_only_if_three_others_vote(voters, expected):
+    async def call(address, message, timeout):
+        is_state = type(message).__name__ == "GetMasterState"
+        return Response(MasterState(address, address in voters) if is_state else BlobCount(0, 1 << 40), b"")
+
+    network, workers = mock.Mock(call=call), mock.Mock(drain_node=mock.AsyncMock(return_value=None))
+    replicas = [Replica(name, RemoteBlobStore(network, name)) for name in "abcde"]
+    for replica in replicas:
+        replica.is_listed = True
+    assert await Drains("a", network, mock.Mock(replicas=replicas), workers, TaskSet()).drain_node("e") == expected
+
+
 @pytest.mark.parametrize("is_other_restarting", [False, True])
 @run_with_virtual_clock
 async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restarting(is_other_restarting):

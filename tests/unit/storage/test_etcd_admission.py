@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import json
 import shutil
 
@@ -127,3 +128,29 @@ def test_state_directory_of_another_member_is_refused(tmp_path):
     asyncio.run(MemberStateFile(tmp_path, "a").update_state())
     with pytest.raises(ProtocolError, match="belongs to member a"):
         MemberStateFile(tmp_path, "b")
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+def test_members_that_start_form_no_quorum_without_a_commit_that_one_restored_disk_lacks(member_count):
+    """Member 0 is restored. The commit was on a quorum of the disks, and every subset of the members is reachable."""
+    quorum_size, indexes = member_count // 2 + 1, range(member_count)
+    for names, is_copy, is_up in itertools.product(
+        itertools.permutations("abcde"[:member_count]),
+        itertools.product([True], *[[False, True]] * (member_count - 1)),
+        itertools.product([False, True], repeat=member_count),
+    ):
+        members = {
+            index: Announcement(
+                replace(VOTER.state, name=names[index]), is_copy[index], log_position=(1, int(0 < index < quorum_size))
+            )
+            for index in indexes
+            if is_up[index]
+        }
+        started = [
+            member
+            for member in members.values()
+            if decide_admission(member, [peer for peer in members.values() if peer is not member], member_count - 1)
+            is MemberAdmission.START
+        ]
+        assert sum(member.log_position == (1, 0) for member in started) < quorum_size
+        assert len(started) >= quorum_size or len(members) <= quorum_size

@@ -14,6 +14,7 @@ def build_entries(value):
 
 INTACT, OLD = (1000, build_entries(b"new")), (10, build_entries(b"old"))  # The revision and the entries.
 CORRUPT = 1000, INTACT[1] | {"key": b"nex"}
+DOWN = None, {}
 
 
 @pytest.mark.parametrize(
@@ -26,14 +27,20 @@ CORRUPT = 1000, INTACT[1] | {"key": b"nex"}
         ([CORRUPT, CORRUPT, (1000, OLD[1])], ""),
         ([CORRUPT, CORRUPT, CORRUPT], ""),
         ([INTACT, INTACT, OLD], "c"),
+        ([INTACT, INTACT, INTACT, CORRUPT, DOWN], "d"),
+        ([INTACT, INTACT, CORRUPT, DOWN, DOWN], ""),
+        ([INTACT, INTACT, INTACT, CORRUPT, CORRUPT], "d from a"),
+        ([INTACT, INTACT, INTACT, OLD, DOWN], "d"),
     ],
 )
 def test_one_member_at_a_time_rejoins_from_intact_records(monkeypatch, members, expected):
     class ScriptedStore:
         def __init__(self, endpoints, ssl_context):
-            self.revision, self.entries = members["abc".index(endpoints[0][0])]
+            self.revision, self.entries = members[names.index(endpoints[0][0])]
 
         async def read_revision(self):
+            if self.revision is None:
+                raise UnavailableError("the member is down")
             return self.revision
 
         async def get_prefix(self, prefix, revision):
@@ -48,12 +55,12 @@ def test_one_member_at_a_time_rejoins_from_intact_records(monkeypatch, members, 
         leaders.append(f" from {peer.name}")
 
     def is_replaced(name):
-        member, *peers = (EtcdPeer(item, item, 1, 2) for item in name + "abc".replace(name, ""))
+        member, *peers = (EtcdPeer(item, item, 1, 2) for item in name + names.replace(name, ""))
         try:
             return asyncio.run(consistency.is_member_corrupt(member, peers, None, move_leadership))
         except UnavailableError:
             return False
 
     monkeypatch.setattr(consistency, "MemberStore", ScriptedStore)
-    leaders = []
-    assert "".join([*filter(is_replaced, "abc"), *leaders]) == expected
+    names, leaders = "abcde"[: len(members)], []
+    assert "".join([*filter(is_replaced, names), *leaders]) == expected

@@ -1,7 +1,7 @@
 """Membership changes and space management of an etcd cluster. Every function can be repeated after a failure."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from livehist.errors import UnavailableError
@@ -31,6 +31,14 @@ async def replace_with_learner(gateway: EtcdGateway, peer_url: str) -> set[str]:
         await _call_cluster(gateway, "remove", {"ID": member["ID"]})
     response = await _call_cluster(gateway, "add", {"peerURLs": [peer_url], "isLearner": True})
     return {url for member in response["members"] for url in member["peerURLs"]}
+
+
+async def remove_learners(gateway: EtcdGateway, peer_urls: Collection[str]) -> None:
+    """Remove the members at `peer_urls` that do not vote. Each of them rejoins when it returns."""
+    for member in (await _call_cluster(gateway, "list", {}))["members"]:
+        if member.get("isLearner") and member["peerURLs"][0] in peer_urls:
+            logger.warning("removing the absent etcd learner at %s", member["peerURLs"][0])
+            await _call_cluster(gateway, "remove", {"ID": member["ID"]})
 
 
 async def promote_learner(gateway: EtcdGateway, peer_url: str) -> None:

@@ -3,7 +3,7 @@
 Raft is safe only if no member forgets a vote or an acknowledged entry. Each member therefore increments a counter
 twice a second, first on its disk and then in etcd, and the others copy the counter to their disks. A member whose
 counter is below a peer's copy has an old disk. A peer that lags proves nothing, so a disk that may be a restored copy
-also needs both peers.
+also needs more data than a quorum has: one member more, among which every commit is left even if one disk is old.
 
 Counters and logs of two clusters say nothing about each other, so a member ignores the peers with another `cluster_id`.
 """
@@ -51,10 +51,14 @@ class Announcement(Struct, frozen=True):
     log_position: tuple[int, int] = (0, 0)  # the term and index of the last entry of a copy
     is_running: bool = False  # etcd has been started and has not exited
 
+    @property
+    def can_vote(self) -> bool:
+        return self.state.phase is Phase.VOTER and not self.is_failing
+
     def supersedes(self, copy: "Announcement") -> bool:
         """Return whether this member can vote, and either is no copy or has a later log than `copy`."""
         has_later_log = (self.log_position, self.state.name) > (copy.log_position, copy.state.name)
-        return self.state.phase is Phase.VOTER and not self.is_failing and (has_later_log or not self.is_copy)
+        return self.can_vote and (has_later_log or not self.is_copy)
 
 
 class MemberAdmission(enum.Enum):
@@ -73,14 +77,20 @@ def select_own_peers(state: MemberState, peers: Sequence[Announcement]) -> list[
     return list(peers) if len({peer.state.get_cluster_id() for peer in peers} - {None}) <= 1 else []
 
 
+def count_quorum(peer_count: int) -> int:
+    """Return the size of a majority of one member and its `peer_count` peers."""
+    return (peer_count + 1) // 2 + 1
+
+
 def may_have_quorum(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> bool:
     """Return whether to ask the peers' etcd before the admission. That delays a start which their quorum needs.
 
     A learner may have been promoted already, which matters only to a copy.
     """
-    return len(peers) < peer_count or all(
-        peer.is_running and (local.is_copy or peer.state.phase is not Phase.LEARNER) for peer in peers
+    absent_count = sum(
+        not peer.is_running or (not local.is_copy and peer.state.phase is Phase.LEARNER) for peer in peers
     )
+    return len(peers) < peer_count or peer_count - absent_count >= count_quorum(peer_count)
 
 
 def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_count: int) -> MemberAdmission:
@@ -97,8 +107,10 @@ def decide_admission(local: Announcement, peers: Sequence[Announcement], peer_co
     if state.phase in (Phase.EMPTY, Phase.STALE):
         return MemberAdmission.REJOIN if Phase.VOTER in peer_phases else MemberAdmission.WAIT
     if local.is_copy:
-        if not has_all_peers:
+        quorum_size = count_quorum(peer_count)
+        if not has_all_peers and sum(peer.can_vote for peer in peers) < quorum_size:
             return MemberAdmission.WAIT
-        # The copy with the earliest log starts last, so no quorum forms without the member that has every commit.
-        return MemberAdmission.DEFER if all(peer.supersedes(local) for peer in peers) else MemberAdmission.START
+        # The copies with the earliest logs start last, so no quorum forms without a member that has every commit.
+        is_last = sum(peer.supersedes(local) for peer in peers) >= quorum_size
+        return MemberAdmission.DEFER if is_last else MemberAdmission.START
     return MemberAdmission.START if has_all_peers or peer_phases - {Phase.EMPTY, Phase.STALE} else MemberAdmission.WAIT

@@ -7,6 +7,7 @@ import ssl
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from livehist.errors import ProtocolError, UnavailableError
+from livehist.storage.etcd.admission import count_quorum
 from livehist.storage.etcd.process import EtcdPeer
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, decode_entries
 from livehist.storage.metadata.fenced import FENCE_KEY
@@ -61,33 +62,46 @@ async def is_member_corrupt(
     ssl_context: ssl.SSLContext | None,
     move_leadership: Callable[[EtcdPeer], Awaitable[None]],
 ) -> bool:
-    """Return whether `member` should be replaced from its peers. Needs all three members, so none is a learner.
+    """Return whether `member` should be replaced from its peers. Needs a quorum of them, since it would then leave.
 
-    A snapshot can spread a corruption to a second member, so a majority counts only if it matches its checksum. Of two
-    corrupt members, that with the lower name goes first, once the third leads and so would send its snapshot.
+    A snapshot can spread a corruption to a second member, so a majority counts only if it matches its checksum. Of
+    several corrupt members, the lowest name goes first, once an intact one leads and so would send its snapshot.
     """
-    local, *peers = stores = [MemberStore([item.endpoint], ssl_context) for item in (member, *peer_members)]
+    quorum_size = count_quorum(len(peer_members))
+    stores = {item: MemberStore([item.endpoint], ssl_context) for item in (member, *peer_members)}
     try:
-        revision = min(await run_all(peer.read_revision() for peer in peers))
+        revisions = await run_all(_find_revision(stores[peer]) for peer in peer_members)
+        peers = [peer for peer, revision in zip(peer_members, revisions, strict=True) if revision]
+        if len(peers) < quorum_size:
+            raise UnavailableError(f"only {len(peers)} peers of etcd member {member.name} answer")
+        revision, local = min(filter(None, revisions)), stores[member]
         # Only a member that has rejected the others' transactions can be behind now.
         local_entries = await local.get_prefix("", min(revision, await local.read_revision()))
-        first_entries = await peers[0].get_prefix("", revision)
+        entries_by_peer = {peers[0]: await stores[peers[0]].get_prefix("", revision)}
         is_intact = _is_intact(local_entries)
-        if is_intact and local_entries == first_entries:
+        if is_intact and local_entries == entries_by_peer[peers[0]]:
             return False
-        peer_entries = [first_entries, await peers[1].get_prefix("", revision)]
+        entries_by_peer |= {peer: await stores[peer].get_prefix("", revision) for peer in peers[1:]}
     finally:
-        for store in stores:
+        for store in stores.values():
             await store.close()
-    if all(map(_is_intact, peer_entries)):
-        return not is_intact or peer_entries[0] == peer_entries[1]
+    corrupt_names = [peer.name for peer, entries in entries_by_peer.items() if not _is_intact(entries)]
     if is_intact:
-        return False
+        others = [entries for entries in entries_by_peer.values() if entries != local_entries]
+        return not corrupt_names and any(others.count(entries) >= quorum_size for entries in others)
+    if not corrupt_names:
+        return True
     logger.error("the databases of etcd member %s and of a peer are both corrupt", member.name)
-    for source, entries, other in zip(peer_members, peer_entries, reversed(peer_members), strict=True):
+    for source, entries in entries_by_peer.items():
         # A member that has rejected transactions matches an old checksum.
         is_current = all(entries.get(key) == local_entries.get(key) for key in (FENCE_KEY, CHECKSUM_KEY))
-        if _is_intact(entries) and is_current and member.name < other.name:
+        if source.name not in corrupt_names and is_current and member.name < min(corrupt_names):
             await move_leadership(source)
             return True
     raise UnavailableError(f"etcd member {member.name} waits until a peer has been replaced")
+
+
+async def _find_revision(store: MemberStore) -> int | None:
+    with contextlib.suppress(UnavailableError):
+        return await store.read_revision()
+    return None

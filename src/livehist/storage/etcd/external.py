@@ -172,7 +172,9 @@ class ExternalEtcdStore:
             is_complete = len(disks_by_address) >= len(master_addresses)
             if address in (addresses := [item for item in master_addresses if is_complete or item in disks_by_address]):
                 addresses.remove(address)
-                await self._check_peers(addresses, is_first and self._id is not None, probe_master)
+                # A return to the first disk needs one peer less, so that it does not wait for one that waits for it.
+                peer_count = len(master_addresses) // 2 + (not is_first or self._id is None)
+                await self._check_peers(addresses, peer_count, probe_master)
         new_disk = _Disk(secrets.token_hex(16).encode(), 0)
         if disk and (is_first or is_last):
             new_disk = _Disk(disk.id, disk.start_count + 1)
@@ -199,21 +201,19 @@ class ExternalEtcdStore:
         return {key.removeprefix(_DISK_PREFIX): list(map(_Disk.parse, value.split())) for key, value in entries.items()}
 
     async def _check_peers(
-        self, peer_addresses: Sequence[str], is_one_enough: bool, probe_master: Callable[[str], Awaitable[object]]
+        self, peer_addresses: Sequence[str], min_count: int, probe_master: Callable[[str], Awaitable[object]]
     ) -> None:
-        """A master with another disk needs its peers, since two mount points must not be a majority.
-
-        One is enough for a return to the first disk, so that it does not wait for a peer that waits for it.
-        """
+        """A master with another disk needs `min_count` peers, or all, since mount points must not be a majority."""
+        answer_count, failure_count = 0, 0
         for peer_address in peer_addresses:
             try:
                 await probe_master(peer_address)
-                if is_one_enough:
+                if (answer_count := answer_count + 1) == min_count:
                     return
             except UnavailableError as error:
-                if not is_one_enough or peer_address == peer_addresses[-1]:
+                if (failure_count := failure_count + 1) > len(peer_addresses) - min_count:
                     raise UnavailableError(
                         f"{self._id_path.parent} is not this master's last disk, so it needs its peer at "
-                        f"{peer_address}. Mount the disk, or start that peer. If two disks are lost or old, copy "
-                        f"{self._id_path.name} from the third, and create the file {self._override_path}: {error}"
+                        f"{peer_address}. Mount the disk, or start that peer. If most disks are lost or old, copy "
+                        f"{self._id_path.name} from an intact one, and create the file {self._override_path}: {error}"
                     ) from error

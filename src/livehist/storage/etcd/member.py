@@ -4,17 +4,25 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import shutil
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from livehist.errors import InvalidRequestError, UnavailableError
-from livehist.storage.etcd.admin import find_quorum_member, promote_learner, reclaim_space, replace_with_learner
+from livehist.storage.etcd.admin import (
+    find_quorum_member,
+    promote_learner,
+    reclaim_space,
+    remove_learners,
+    replace_with_learner,
+)
 from livehist.storage.etcd.admission import (
     Announcement,
     MemberAdmission,
     Phase,
+    count_quorum,
     decide_admission,
     may_have_quorum,
     select_own_peers,
@@ -52,9 +60,10 @@ _COMPARISON_INTERVAL_SECONDS = 300.0
 _RESTART_DELAY_SECONDS = 0.5
 _ADMISSION_POLL_SECONDS = 0.05
 _ALL_PEERS_TIMEOUT_SECONDS = 1.5
-_SECOND_PEER_TIMEOUT_SECONDS = 0.4  # Longer than the interval between announcements.
+_OTHER_PEERS_TIMEOUT_SECONDS = 0.4  # Longer than the interval between announcements.
 _FIRST_VALIDATION_TIMEOUT_SECONDS = 0.7
-_RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Two running peers that have not answered by then need this member for a quorum.
+_RUNNING_PEERS_TIMEOUT_SECONDS = 5.0  # Running peers that have not answered by then need this member for a quorum.
+_ABSENT_LEARNER_TIMEOUT_SECONDS = 10.0  # etcd admits one learner at a time, so one that is down blocks all others.
 _PEER_SILENCE_SECONDS = 0.8
 _WARNING_INTERVAL_SECONDS = 10.0
 _MAX_CONSECUTIVE_CRASHES = 3
@@ -79,8 +88,8 @@ class EtcdMember:
         listen_peer_port: int | None = None,
     ) -> None:
         names = [member.name for member in members]
-        if name not in names or len(set(names)) != len(names) or len(names) != 3:
-            raise InvalidRequestError(f"members must be three distinct names that include {name!r}; received {names}")
+        if name not in names or len(set(names)) != len(names) or len(names) not in (3, 5):
+            raise InvalidRequestError(f"members must be 3 or 5 distinct names that include {name!r}; received {names}")
         program = find_etcd()
         self._members = list(members)
         self._member = members[names.index(name)]
@@ -97,6 +106,7 @@ class EtcdMember:
         self._peer_gateways = [EtcdGateway(peer.endpoint, self._client_context) for peer in self._peers]
         self._store = self.create_store()
         self._crash_count = 0
+        self._rejoining_since = math.inf
         self._next_warning_time = 0.0
         self._log_position = (0, 0)
         self._logged_cluster_id = ""
@@ -234,7 +244,7 @@ class EtcdMember:
                 admission in (MemberAdmission.DISCARD, MemberAdmission.REJOIN)
                 or await self._should_replace_corrupt_data()
             ):
-                cluster = await self._join_as_learner()
+                cluster = await self._join_as_learner({peer.state.name for peer in peers})
         state = self._state_file.state
         return self._configuration.build_arguments(
             cluster, is_new_cluster=state.phase is Phase.BOOTSTRAPPING, is_forced=is_forced, cluster_id=state.cluster_id
@@ -256,7 +266,7 @@ class EtcdMember:
     async def _validate_disk(self, timeout: float | None) -> bool:
         """Return whether the peers have a quorum. If so, mark the disk as stale or as safe to vote with.
 
-        A commit without this member puts every earlier commit on both peers' disks, so a copy can forget none of them.
+        A commit without this member puts every earlier one on a quorum of other disks, so a copy can forget none.
         etcd also has a more recent counter than the peers' announcements.
         """
         state = self._state_file.state
@@ -280,7 +290,7 @@ class EtcdMember:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
             start_time = get_time()
             peers = await self._wait_for_own_peers(get_announcements)
-            while len(peers) < len(self._peers) and get_time() - start_time < _SECOND_PEER_TIMEOUT_SECONDS:
+            while len(peers) < len(self._peers) and get_time() - start_time < _OTHER_PEERS_TIMEOUT_SECONDS:
                 await asyncio.sleep(_ADMISSION_POLL_SECONDS)
                 peers = await self._wait_for_own_peers(get_announcements)
             is_validated = may_have_quorum(
@@ -294,7 +304,10 @@ class EtcdMember:
                     if len(peers) < len(self._peers) and elapsed_seconds < _ALL_PEERS_TIMEOUT_SECONDS:
                         continue
                     running_count = sum(peer.is_running and peer.state.phase is Phase.VOTER for peer in peers)
-                    if running_count == len(self._peers) and elapsed_seconds < _RUNNING_PEERS_TIMEOUT_SECONDS:
+                    if (
+                        running_count >= count_quorum(len(self._peers))
+                        and elapsed_seconds < _RUNNING_PEERS_TIMEOUT_SECONDS
+                    ):
                         is_validated = await self._validate_disk(_RUNNING_PEERS_TIMEOUT_SECONDS - elapsed_seconds)
                         continue
                 if (self._directory / CURRENT_DISK_FILE_NAME).exists():
@@ -308,7 +321,7 @@ class EtcdMember:
                 self._log_peers(get_announcements())
 
     async def _wait_for_own_peers(self, get_announcements: Callable[[], list[Announcement]]) -> list[Announcement]:
-        """Two peers of another cluster may have a quorum, so etcd is asked nothing until one of its own is heard."""
+        """Peers of another cluster may have a quorum, so etcd is asked nothing until one of its own is heard."""
         while not (peers := select_own_peers(self._state_file.state, get_announcements())):
             self._log_peers(get_announcements())
             await asyncio.sleep(_ADMISSION_POLL_SECONDS)
@@ -355,14 +368,19 @@ class EtcdMember:
             return False
         return True
 
-    async def _join_as_learner(self) -> list[EtcdPeer]:
+    async def _join_as_learner(self, heard_names: set[str]) -> list[EtcdPeer]:
         """Return the members of the cluster. After a crash at any step, the phase STALE repeats all steps."""
         gateway = await find_quorum_member(self._peer_gateways)
         await self._state_file.update_state(phase=Phase.STALE)
         await asyncio.to_thread(self._discard_data)
+        self._rejoining_since = min(self._rejoining_since, get_time())
+        if get_time() > self._rejoining_since + _ABSENT_LEARNER_TIMEOUT_SECONDS:
+            self._rejoining_since = get_time()
+            absent_peers = (peer for peer in self._peers if peer.name not in heard_names)
+            await remove_learners(gateway, set(map(self._configuration.get_peer_url, absent_peers)))
         peer_urls = await replace_with_learner(gateway, self._configuration.get_peer_url(self._member))
         await self._state_file.update_state(phase=Phase.LEARNER, applied_index=0)
-        self._crash_count = 0
+        self._crash_count, self._rejoining_since = 0, math.inf
         logger.warning("etcd member %s rejoins as a learner", self._member.name)
         return [member for member in self._members if self._configuration.get_peer_url(member) in peer_urls]
 

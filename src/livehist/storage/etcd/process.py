@@ -131,7 +131,7 @@ class EtcdConfiguration:
 def find_etcd() -> EtcdProgram:
     """Return the etcd on PATH. Raises `LivehistError` if it is absent or not one of `SUPPORTED_VERSIONS`."""
     first, last = (".".join(map(str, SUPPORTED_VERSIONS[index])) for index in (0, -1))
-    requirement = f"a cluster with three masters needs etcd {first} to {last} on PATH"
+    requirement = f"a cluster with several masters needs etcd {first} to {last} on PATH"
     if (path := shutil.which("etcd")) is None:
         raise LivehistError(f"{requirement} (Debian package: etcd-server)")
     result = subprocess.run([path, "--version"], env={}, capture_output=True, text=True)
