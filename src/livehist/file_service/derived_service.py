@@ -20,6 +20,7 @@ from livehist.model.derived_messages import (
     DeleteStoredFiles,
     DigestStoredFiles,
     DownloadBlock,
+    DuplicateFiles,
     ExecutorRequest,
     ListStoredFiles,
     RecomputeChunk,
@@ -27,10 +28,11 @@ from livehist.model.derived_messages import (
     VerifyStoredFiles,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
-from livehist.tasks import run_with_background
+from livehist.tasks import map_bounded, run_with_background
 from livehist.transport.interface import Network, Reply, Request
 
 DISK_CHECK_SECONDS = 0.5
+MAX_CONCURRENT_COPIES = 8  # Of one request.
 
 
 class FileServer(Protocol):
@@ -65,9 +67,9 @@ class DerivedService:
 
     async def _execute_request(self, message: StoreRequest) -> Buffer:
         match message:
-            case CopyFile(file, address, user):
+            case CopyFile() | DuplicateFiles():
                 self._check_acceptance()
-                copy = self._copy_file(file, address, user)
+                copy = self._copy_files(message)
                 await (run_with_background(copy, self._watch_disk(self._is_disk_hung)) if self._is_disk_hung else copy)
                 self._check_acceptance()  # The leader's last listing may lack this copy.
             case DigestStoredFiles(is_draining):
@@ -99,7 +101,13 @@ class DerivedService:
             await asyncio.sleep(DISK_CHECK_SECONDS)
         raise UnavailableError(f"the disk of {self._store.root.name} does not respond")
 
-    async def _copy_file(self, file: FileRecord, address: str, user: str) -> None:
+    async def _copy_files(self, message: CopyFile | DuplicateFiles) -> None:
+        files = {message.file.name: message.file} if isinstance(message, CopyFile) else message.file_by_new_name
+        await map_bounded(
+            lambda name: self._copy_file(files[name], name, message.address, message.user), files, MAX_CONCURRENT_COPIES
+        )
+
+    async def _copy_file(self, file: FileRecord, name: str, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file
         encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
         index = decode_record(encoded_index, FileIndex) or build_empty_index(file.cluster_boundaries)
@@ -108,4 +116,4 @@ class DerivedService:
             await upload.append_block(await read_remote_ranges(*source, [byte_range]))
         if not await upload.has_content(file):
             raise ReadError(f"the copy of {file.name} from {file.replicas[0]} has an incorrect checksum")
-        await upload.seal_file(file.name, index)
+        await upload.seal_file(name, index)

@@ -38,6 +38,7 @@ from livehist.master.queries.retention import RetentionClock
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
+from livehist.master.reuse.friends import FriendCopier
 from livehist.master.root_access import RootAccess
 from livehist.master.settings import LeaderSettings
 from livehist.master.term_log import TermLog
@@ -116,6 +117,7 @@ class Leader:
             self._table,
             self._machine,
             Publisher(self.catalog, self._derived),
+            FriendCopier(self.catalog, self._stores, self._term_log),
             self._term_log,
             self.tasks,
             settings.memory_limit_bytes,

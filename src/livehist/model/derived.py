@@ -133,7 +133,14 @@ def build_file_name(query_id: str, tag: JobTag, position: tuple[int, int, int], 
         raise InvalidRequestError(f"the path {label!r:.300} exceeds {MAX_LABEL_LENGTH} characters after URL encoding")
     rank, start, number = position
     attempt = f"{tag.token}{min(tag.number, 0xFFFFFFFF):08x}{secrets.token_hex(5)}"
-    return f"{query_id}/{rank:07d}-{start:012d}-{number:06d}-{attempt}-{suffix}"
+    rank_text = f"{rank:07d}" if rank < 9_999_999 else f"9999999{rank:010d}"  # Stored names have seven digits.
+    return f"{query_id}/{rank_text}-{start:012d}-{number:06d}-{attempt}-{suffix}"
+
+
+def rename_file(file_name: str, query_id: str, tag: JobTag, rank: int) -> str:
+    """Return a new logical name for a copy of the file that belongs to another query."""
+    _, start, number, _, tree, label = file_name.split("-", 5)
+    return build_file_name(query_id, tag, (rank, int(start), int(number)), unquote(tree), unquote(label))
 
 
 def parse_job_tag(file_name: str) -> JobTag:

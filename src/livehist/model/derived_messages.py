@@ -44,6 +44,14 @@ class CopyFile(Message):
     concurrency: int = 1
 
 
+class DuplicateFiles(Message):
+    """Like `CopyFile`, for files of the receiving store itself, which `address` serves."""
+
+    file_by_new_name: dict[str, FileRecord]
+    address: str
+    user: str
+
+
 class CombineParts(Message):
     """To a worker: write the rows of `parts` to one new file. The result is an encoded `PartsByTarget`."""
 
@@ -106,6 +114,7 @@ ExecutorRequest = CombineParts | RecomputeChunk
 # The requests that a derived store answers with `StoreResult`.
 StoreRequest = (
     CopyFile
+    | DuplicateFiles
     | ExecutorRequest
     | DigestStoredFiles
     | ListStoredFiles

@@ -5,6 +5,7 @@ import random
 import runpy
 import sys
 
+import numpy as np
 import pytest
 from coffea.nanoevents import BaseSchema
 
@@ -96,10 +97,43 @@ def test_full_run_reuses_the_whole_chunks_of_a_trial(client, limit):
     assert (other_trial.coverage, describe_bits(other_trial.outputs)) == (trial.coverage, describe_bits(trial.outputs))
 
 
-def test_derived_data_is_written_again(client):
-    views = [client.submit(analyses.write_friend, "dy", reuse=True).result() for _ in range(2)]
-    assert "has written derived data" in list_notes(client, views[1])
-    assert [info.origin.query_id for info in client.list_datasets() if info.origin] == [views[1].info.id]
+def test_skim_is_written_again(client):
+    def write_skim(events):
+        return livehist.Snapshot({"x": events.x}, "skim")
+
+    views = [client.submit(write_skim, "dy", reuse=True).result() for _ in range(2)]
+    assert "has written derived data other than friends" in list_notes(client, views[1])
+    assert client.get_dataset("skim").origin.query_id == views[1].info.id
+
+
+def test_friend_grows_with_its_data_sets_and_equals_a_new_one(cluster, client, root):
+    def write_friend(events):
+        return livehist.Friend({"y": events.x * np.random.random(len(events))}, "noise")
+
+    def run_query(client, **options):
+        for name in ("first", "second"):
+            cluster.connect().register_dataset(name, f"{name}/*.root")
+        view = client.submit(write_friend, ["first", "second"], chunk_size=40, **options).result()
+        column = client.submit(lambda events: livehist.Column(events.y), ["first", "second"], friends="noise")
+        rows = client.submit(lambda events: livehist.Column(events.y), f"first+{view.info.user}+noise")
+        return view, (view.outputs.row_count, *(item.result().outputs.value.tolist() for item in (column, rows)))
+
+    for seed, name in enumerate(["first/5", "first/7", "second/5"]):
+        write_events(root / f"{name}.root", seed, event_count=100)
+    earlier_view, _ = run_query(client, reuse=True)
+    for name in ("first/6", "first/0"):
+        write_events(root / f"{name}.root", seed=len(list(root.glob("first/*"))) + 10, event_count=70)
+        view, contents = run_query(client, reuse=True)
+        assert count_new_events(view) == 70
+        assert contents == run_query(cluster.connect("reference"))[1]
+    client.get_query(earlier_view.info.id).delete()
+    cluster.restart_node(next(node.name for node in cluster.nodes if node.role == "master"))
+    view, same_contents = run_query(client, reuse=True)
+    assert (count_new_events(view), same_contents) == (0, contents)
+    client.delete_dataset("second+alice+noise")
+    view, same_contents = run_query(client, reuse=True)
+    assert "is unpublished, replaced or deleted" in list_notes(client, view)
+    assert same_contents == contents
 
 
 def test_data_sets_that_cannot_be_added_fail_the_query(client):

@@ -8,6 +8,7 @@ from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
 from livehist.model.chunks import ChunkPlan, split_file
+from livehist.model.derived import JobTag, build_file_name
 from livehist.model.files import FileRecord
 from livehist.model.subchunks import RANKS_PER_CHUNK
 
@@ -60,6 +61,12 @@ def test_order_and_sample_of_version_2_are_stable():
         ("a", "0.root", 43, 46),
         ("a", "0.root", 70, 73),
     ]
+
+
+def test_names_of_derived_files_sort_by_rank():
+    ranks = [0, 256, 9_999_872, 9_999_999, 10_000_128, 99_999_744, 1_279_999_744]
+    names = [build_file_name("query", JobTag(), (rank, 0, 0), "Events", "part.root") for rank in ranks]
+    assert names == sorted(names)
 
 
 def test_sample_of_version_4_is_stable():

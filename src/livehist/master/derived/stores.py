@@ -13,7 +13,14 @@ from livehist.file_service.store_calls import call_store
 from livehist.master.derived.placement import StoreNode
 from livehist.model.codec import Buffer
 from livehist.model.derived import DERIVED_ROOT_PREFIX, is_derived_root
-from livehist.model.derived_messages import CopyFile, DownloadBlock, ExecutorRequest, RelayCall, StoreRequest
+from livehist.model.derived_messages import (
+    CopyFile,
+    DownloadBlock,
+    DuplicateFiles,
+    ExecutorRequest,
+    RelayCall,
+    StoreRequest,
+)
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
 
@@ -60,6 +67,11 @@ class SiteStores:
             CopyFile(replace(file, replicas=(source_root,)), address, user, MAX_CONCURRENT_CALLS),
             is_urgent,
         )
+
+    async def duplicate_files(self, root: str, file_by_new_name: dict[str, FileRecord], user: str) -> None:
+        address = next(iter(self.locate_roots([root]).get(root, ())), "")
+        files = {name: replace(file, replicas=(root,)) for name, file in file_by_new_name.items()}
+        await self.call_store(root, DuplicateFiles(files, address, user))
 
     def _get_site(self, root: str) -> Child:
         name = root.removeprefix(DERIVED_ROOT_PREFIX)

@@ -22,6 +22,7 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.status import can_change
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
+from livehist.master.reuse.friends import FriendCopier
 from livehist.master.reuse.seeding import ResultReuse
 from livehist.master.term_log import TermLog
 from livehist.master.topology import sum_slots_by_profile
@@ -68,6 +69,7 @@ class QueryRunner:
         table: QueryTable,
         machine: MasterMachine,
         publisher: Publisher,
+        friend_copier: FriendCopier,
         term_log: TermLog,
         tasks: TaskSet,
         memory_limit_bytes: int,
@@ -86,7 +88,7 @@ class QueryRunner:
         self._commit_queue = CommitQueue()
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._plan_lock = asyncio.Lock()
-        self._reuse = ResultReuse(table, self.retain_result)
+        self._reuse = ResultReuse(table, friend_copier, self.retain_result)
 
     async def submit_query(self, request: Submit, artifacts: dict[str, bytes], user: str, commit: Commit) -> None:
         """The job runs while the submission is being saved. Only its commits have to wait for that."""

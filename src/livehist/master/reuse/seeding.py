@@ -1,6 +1,7 @@
 """Gives a submitted query, as its first saved outputs, the earlier totals whose chunks it would repeat exactly."""
 
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 
@@ -12,17 +13,20 @@ from livehist.master.queries.records import QueryState
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
 from livehist.master.queries.total import Total
+from livehist.master.reuse.friends import FriendCopier
 from livehist.master.reuse.keys import get_reuse_key
 from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
 from livehist.master.reuse.translation import Extract, translate_totals
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import count_bytes, encode
+from livehist.model.derived import PartsByTarget, list_part_files, merge_parts
 from livehist.model.subchunks import select_descendants
 from livehist.outputs.dataset_totals import MAX_DATASET_COUNT, format_dataset_key
-from livehist.tasks import run_gil_bound
+from livehist.tasks import map_bounded, run_gil_bound
 
 MAX_NOTE_COUNT = 10
 MAX_SOURCE_COUNT = 8
+MAX_CONCURRENT_FRIENDS = 8
 
 
 class _Candidate(NamedTuple):
@@ -103,8 +107,9 @@ def _set_info(query: StoredQuery, **changes: object) -> None:
 class ResultReuse:
     """`retain_result` is told of each earlier query whose total has been loaded."""
 
-    def __init__(self, table: QueryTable, retain_result: Callable[[StoredQuery], None]) -> None:
+    def __init__(self, table: QueryTable, friends: FriendCopier, retain_result: Callable[[StoredQuery], None]) -> None:
         self._table = table
+        self._friends = friends
         self._retain_result = retain_result
 
     @contextlib.asynccontextmanager
@@ -152,9 +157,16 @@ class ResultReuse:
                 raise LivehistError(f"query {source.id} has been resumed or cancelled meanwhile")
             total = await source.load_total()
         self._retain_result(source)
-        if total.derived:
-            raise LivehistError(f"query {source.id} has written derived data")
         return total
+
+    async def _copy_friends(self, query: StoredQuery, candidate: _Candidate, total: Total) -> PartsByTarget:
+        if not (
+            parts := {target: items for target, items in total.derived.items() if target.source in candidate.datasets}
+        ):
+            return {}
+        if (await self._table.load_plan(candidate.source.plan_key)).cut_chunks:  # A file may have rows of two totals.
+            raise LivehistError(f"query {candidate.source.id} has written derived data for only its first events")
+        return await self._friends.copy_parts(query, candidate.source, parts, candidate.extract.chunk_map)
 
     async def _copy_totals(
         self, query: StoredQuery, plan: ChunkPlan, candidates: list[_Candidate], resources: contextlib.ExitStack
@@ -166,13 +178,17 @@ class ResultReuse:
         if is_unmeasured and plan.total_event_count < sum(plan.dataset_sizes.values()):
             raise LivehistError("the errors of this query's scaled outputs need other chunks than the earlier query's")
         states = {item.source: item.state for item in candidates}
-        handles = [(await self._load_total(source, state)).handle for source, state in states.items()]
+        totals = {source: await self._load_total(source, state) for source, state in states.items()}
+        copies = await map_bounded(
+            lambda item: self._copy_friends(query, item, totals[item.source]), candidates, MAX_CONCURRENT_FRIENDS
+        )
+        handles, derived = [total.handle for total in totals.values()], functools.reduce(merge_parts, copies)
         extracts = [item.extract._replace(source_index=list(states).index(item.source)) for item in candidates]
         options = query.state.info.options
         is_keyed = options.has_dataset_totals and extracts[0].key is not None
         results = query.results
         handle = await results.compute(
-            query.id, translate_totals, handles, extracts, is_keyed, keeps_moments, is_unmeasured
+            query.id, translate_totals, handles, extracts, derived, is_keyed, keeps_moments, is_unmeasured
         )
         total = await Total.from_handle(results, query.id, handle, is_keyed)
         content = (await results.encode(query.id, handle)).content
@@ -183,6 +199,7 @@ class ResultReuse:
         query.total, query.heap_bytes = total, total.heap_bytes
         options = replace(options, has_dataset_totals=is_keyed)
         _set_info(query, options=options, event_count=event_count, reused_event_count=event_count)
+        _set_info(query, derived_byte_count=sum(file.size for file in list_part_files(derived)))
         for source in states:
             count = _count_events([item for item in candidates if item.source is source])
             query.record_event(f"reused {count:,} events of query {source.id}")

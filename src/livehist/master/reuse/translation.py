@@ -6,6 +6,7 @@ from pyroaring import BitMap
 
 from livehist.master.reuse.matching import ChunkMap
 from livehist.model.client_messages import OutputSelection
+from livehist.model.derived import PartsByTarget
 from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY
 from livehist.outputs.dataset_totals import index_totals, wrap_total
 from livehist.outputs.nodes.mapping import AnyNode
@@ -34,10 +35,15 @@ def _translate_outputs(outputs: Outputs, chunk_map: ChunkMap | None) -> Outputs:
 
 
 def translate_totals(
-    sources: list[Partial], extracts: list[Extract], has_dataset_totals: bool, keeps_moments: bool, is_unmeasured: bool
+    sources: list[Partial],
+    extracts: list[Extract],
+    derived: PartsByTarget,
+    has_dataset_totals: bool,
+    keeps_moments: bool,
+    is_unmeasured: bool,
 ) -> Partial:
     """`keeps_moments` requires a single source. With `is_unmeasured`, views of the result are not scaled."""
-    total, totals_by_source = Partial(), dict[int, dict[str, AnyNode]]()
+    total, totals_by_source = Partial(derived=derived), dict[int, dict[str, AnyNode]]()
     for source_index, key, is_keyed, chunks, chunk_map in extracts:
         source = sources[source_index]
         outputs = source.outputs
