@@ -23,6 +23,7 @@ from livehist.events.run_sums import COLUMNS_ATTRIBUTE
 from livehist.model.chunks import Chunk
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord
+from livehist.model.fileset_paths import FILESET_PATHS_FILE
 from livehist.model.queries import Code, Usage
 from livehist.shipping.local_modules import get_module_name
 from livehist.shipping.query_environment import QueryEnvironment
@@ -118,12 +119,13 @@ class StepCache:
 
     def _prepare_keys(self, code: Code) -> None:
         """A step may open any shipped file. A worker forgets all entries at a restart, so its libraries are fixed."""
-        data_files = [item for item in code.files if not _is_imported_module(item[0])]
+        files = [item for item in code.files if item[0] != FILESET_PATHS_FILE]  # A step gets its path as an argument.
+        data_files = [item for item in files if not _is_imported_module(item[0])]
         environment = self._environment
         settings = environment.variables, environment.time_zone, environment.call_settings, environment.file_times
         self._query_key = hashlib.sha256(encode([data_files, settings, code.requirements, code.hash_secret])).digest()
         names = {get_module_name(path) for path, _ in code.files if path.endswith(".py")}
-        code_digest = hashlib.sha256(encode([code.function_digest, code.files])).digest()
+        code_digest = hashlib.sha256(encode([code.function_digest, files])).digest()
         self._context = CodeContext(self._directories, names, code_digest, self._comparison.list_modified_entries)
 
     def _run_step(

@@ -1,16 +1,20 @@
 """Packs an analysis as a `Submit` request, and sends it with the artifacts that the leader lacks."""
 
+import hashlib
 import os
 import secrets
 from collections.abc import Iterable, Mapping
 from types import ModuleType
 from typing import Any
 
+from msgspec.structs import replace
+
 from livehist.client.connection import LeaderConnection
 from livehist.client.sources import describe_source, identify_submitter
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.model.client_messages import MissingArtifacts, Queries, Submit
 from livehist.model.codec import encode
+from livehist.model.fileset_paths import FILESET_PATHS_FILE
 from livehist.model.queries import QueryInfo, QueryOptions
 
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
@@ -36,6 +40,9 @@ def build_submission(
     request = Submit(secrets.token_hex(8), name, code, {}, QueryOptions(), get_profile())
     request.source, request.submitter = describe_source(analysis, code), identify_submitter()
     request.code_key, request.requirements = compute_code_key(code, artifacts), load_requirements(requirements)
+    if paths := getattr(analysis, "__dict__", {}).get("__livehist_fileset_paths__"):
+        artifacts[digest := hashlib.sha256(paths).hexdigest()] = paths
+        request.code = replace(code, files=(*code.files, (FILESET_PATHS_FILE, digest)))
     return request, artifacts
 
 

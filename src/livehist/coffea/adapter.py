@@ -1,9 +1,11 @@
 """A coffea processor as a livehist analysis."""
 
 import copy
+import functools
 import posixpath
 import uuid
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
 import uproot
@@ -13,10 +15,10 @@ from coffea.processor import ProcessorABC
 
 from livehist.coffea.errors import ExceptionClasses, is_caused_by
 from livehist.errors import InvalidRequestError
+from livehist.model.codec import decode, encode
 from livehist.model.failures import SkippedChunkError
 from livehist.model.files import FileRecord
-
-RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
+from livehist.model.fileset_paths import FILESET_PATHS_FILE, DatasetPaths
 
 
 def compute_file_uuid(file: FileRecord) -> uuid.UUID:
@@ -29,32 +31,31 @@ def _get_process_function(processor: Any) -> Any:
     return processor if is_called else getattr(processor, "process", None)
 
 
+@functools.cache
+def _load_fileset_paths() -> dict[str, DatasetPaths]:
+    """An executor serves one query, and starts each call in the directory of its shipped files."""
+    return decode(Path(FILESET_PATHS_FILE).read_bytes(), dict[str, DatasetPaths])
+
+
 class FilesetEntry:
-    """One data set as the fileset has it: the cluster knows its files under logical names."""
+    """The items of a data set's metadata that travel with the code. That of an earlier release also has the paths."""
 
     __livehist_shared__ = True
     _prefix = ""
+    _path_by_name: Mapping[str, str] = {}
 
-    def __init__(self, name: str, path_by_name: Mapping[str, str], metadata: Mapping[str, Any]) -> None:
-        if reserved_keys := RESERVED_METADATA_KEYS.intersection(metadata):
-            raise InvalidRequestError(f"the metadata of data set {name!r} has reserved keys: {sorted(reserved_keys)}")
-        self.name = name
+    def __init__(self, metadata: Mapping[str, Any]) -> None:
         self._metadata = dict(metadata)
-        prefixes = {path.removesuffix(key) if path.endswith(key) else None for key, path in path_by_name.items()}
-        # With a common prefix, further files leave the analysis unchanged, and its earlier results reusable.
-        prefix = prefixes.pop() if len(prefixes) == 1 else None
-        self._prefix, self._path_by_name = prefix or "", dict(path_by_name) if prefix is None else {}
 
-    def find_path(self, logical_name: str) -> str:
-        # The analysis of an older stored query has only the paths. Resuming it must give the same names as before.
+    def _find_path(self, logical_name: str) -> str:
         if (paths_by_base_name := vars(self).get("_paths_by_base_name")) is not None:
             paths = paths_by_base_name.get(posixpath.basename(logical_name), [])
             return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
         return self._path_by_name.get(logical_name, self._prefix + logical_name)
 
     def build_metadata(self, logical_name: str | None) -> dict[str, Any]:
-        file_items = {} if logical_name is None else {"filename": self.find_path(logical_name)}
-        return copy.deepcopy(self._metadata) | {"dataset": self.name} | file_items
+        file_items = {} if logical_name is None else {"filename": self._find_path(logical_name)}
+        return copy.deepcopy(self._metadata) | file_items
 
 
 class _SchemaSettings:
@@ -103,6 +104,7 @@ class ProcessorAnalysis:
     """
 
     _marks_booleans = True
+    _has_fileset_paths = False
     _skipped_classes: ExceptionClasses = ()
 
     def __init__(
@@ -111,6 +113,7 @@ class ProcessorAnalysis:
         schema: Any = NanoAODSchema,
         entries: Mapping[str, FilesetEntry] | None = None,
         *,
+        paths_by_dataset: Mapping[str, DatasetPaths] | None = None,
         lists_columns: bool = False,
         iteritems_options: Mapping[str, Any] | None = None,
         skipped_classes: ExceptionClasses = (),
@@ -126,6 +129,11 @@ class ProcessorAnalysis:
         self._entries = entries or {}
         self._lists_columns = lists_columns
         self._skipped_classes = skipped_classes
+        self._has_fileset_paths = paths_by_dataset is not None
+        self.__livehist_fileset_paths__ = paths_by_dataset and encode(paths_by_dataset)  # See `build_submission`.
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "__livehist_fileset_paths__"}
 
     def __call__(self, events: Any) -> Any:
         # Imported here because only executors need the readers, which take a second to load their kernels.
@@ -138,6 +146,8 @@ class ProcessorAnalysis:
         metadata = events.metadata | {"fileuuid": str(compute_file_uuid(columns.file))}
         if (entry := self._entries.get(metadata["dataset"])) is not None:
             metadata |= entry.build_metadata(metadata.get("filename"))
+        if self._has_fileset_paths and "filename" in metadata:
+            metadata["filename"] = _load_fileset_paths()[metadata["dataset"]].get_path(metadata["filename"])
         self._schema_settings.apply_attributes()
         access_log: list[Any] = []
         try:

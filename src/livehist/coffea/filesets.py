@@ -3,12 +3,14 @@
 import contextlib
 import dataclasses
 import os
+import sys
 import uuid
 import warnings
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Self
 
+import numpy as np
 from coffea.processor.executor import FileMeta, WorkItem
 from pyroaring import BitMap
 
@@ -20,6 +22,7 @@ from livehist.errors import InvalidRequestError
 from livehist.file_service.patterns import is_literal_match
 from livehist.model.codec import encode
 from livehist.model.files import FilePattern, FileRecord, is_url
+from livehist.model.fileset_paths import DatasetPaths
 from livehist.model.urls import has_wildcards, split_parameters, strip_credentials
 from livehist.model.view import EventRange
 
@@ -28,6 +31,7 @@ if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.query_inputs import ResolvedFiles
 
 MAX_METADATA_ITEM_BYTES = 16 << 10
+RESERVED_METADATA_KEYS = frozenset({"dataset", "filename", "treename", "entrystart", "entrystop", "fileuuid"})
 
 
 def _resolve_pattern(item: FilePattern) -> FilePattern:
@@ -37,13 +41,25 @@ def _resolve_pattern(item: FilePattern) -> FilePattern:
 
 
 def _select_plain_metadata(dataset: str, metadata: Mapping[str, Any]) -> dict[str, Any]:
-    """Return the items that plots and skims get. The processor gets all of them, which travel with its code."""
+    """Return the items that plots and skims get, and that the leader compares for each data set."""
+    if reserved_keys := RESERVED_METADATA_KEYS.intersection(metadata):
+        raise InvalidRequestError(f"the metadata of data set {dataset!r} has reserved keys: {sorted(reserved_keys)}")
     selected: dict[str, Any] = {}
     for key, value in metadata.items():
         with contextlib.suppress(InvalidRequestError):
             if len(encode(item := check_metadata(dataset, {key: value}))) <= MAX_METADATA_ITEM_BYTES:
                 selected |= item
     return selected
+
+
+def _is_literal(value: Any) -> bool:
+    """Return whether `value` keeps its types as metadata, and names no file, module or variable to be shipped."""
+    if type(value) is str:
+        is_name = value in sys.modules or value in vars(sys.modules["__main__"])
+        return not (is_name or any(os.path.lexists(path) for path in (value, value.partition(".")[0] + ".py")))
+    if type(value) in (list, tuple, dict):
+        return all(map(_is_literal, value.items() if type(value) is dict else value))
+    return value is None or type(value) in (bool, int, float, np.float32, np.float64, np.int32, np.int64)
 
 
 def _join_problems(problems: list[str]) -> str:
@@ -110,7 +126,7 @@ class Fileset:
     def __init__(self, datasets: Mapping[str, DatasetSpec], work_items: list[WorkItem] | None = None) -> None:
         self.work_items = work_items
         self.skipped_files: list[str] = []
-        self.entries: dict[str, FilesetEntry] = {}
+        self.paths_by_dataset: dict[str, DatasetPaths] = {}
         self.resolved: dict[str, ResolvedFiles] = {}
         self._datasets = datasets
         self._file_by_path: dict[tuple[str, str], FileRecord] = {}  # By data set and path.
@@ -140,11 +156,23 @@ class Fileset:
         if problems:
             warnings.warn(f"skipbadfiles: the result lacks these files:\n{_join_problems(problems)}", stacklevel=2)
         self.skipped_files, self._file_by_path = problems, {}
-        self.entries = {name: self._build_entry(name) for name in self.resolved}
+        self.paths_by_dataset = {name: self._build_paths(name) for name in self.resolved}
 
-    def _build_entry(self, dataset: str) -> FilesetEntry:
+    def build_entries(self) -> dict[str, FilesetEntry]:
+        """Return the items of the metadata that the processor does not get from the query's data sets."""
+        entries = {}
+        for name, resolved in self.resolved.items():
+            items = self._datasets[name].metadata.items()
+            if others := {key: item for key, item in items if not (key in resolved.metadata and _is_literal(item))}:
+                entries[name] = FilesetEntry(others)
+        return entries
+
+    def has_metadata(self, dataset: str, stored_metadata: Mapping[str, Any]) -> bool:
+        return encode(self.resolved[dataset].metadata) == encode(stored_metadata)
+
+    def _build_paths(self, dataset: str) -> DatasetPaths:
         """A file that several patterns match has the first path that names it."""
-        (patterns, metadata, _), resolved = self._datasets[dataset], self.resolved[dataset]
+        patterns, resolved = self._datasets[dataset].patterns, self.resolved[dataset]
         counts = Counter(index for indexes in resolved.resolution.file_indexes for index in indexes)
         if names := [resolved.files[index].name for index, count in counts.items() if count > 1]:
             message = f"data set {dataset!r} lists these files more than once, and each counts once, unlike in coffea"
@@ -155,9 +183,9 @@ class Fileset:
                 self._file_by_path[dataset, path := _build_path(item.pattern, file.name)] = file
                 if path_by_name.get(file.name, file.name) == file.name:
                     path_by_name[file.name] = path
-        entry = FilesetEntry(dataset, path_by_name, metadata)
-        self._file_by_path |= {(dataset, entry.find_path(file.name)): file for file in resolved.files}
-        return entry
+        paths = DatasetPaths.from_paths(path_by_name)
+        self._file_by_path |= {(dataset, paths.get_path(file.name)): file for file in resolved.files}
+        return paths
 
     def get_file(self, dataset: str, path: str) -> FileRecord | None:
         return self._file_by_path.get((dataset, path))
@@ -166,7 +194,7 @@ class Fileset:
         """Yield the work items that coffea would make of the files of `dataset`."""
         for file in self.resolved[dataset].files:
             metadata = self._datasets[dataset].metadata | describe_file(file)
-            file_meta = FileMeta(dataset, self.entries[dataset].find_path(file.name), file.tree, metadata)
+            file_meta = FileMeta(dataset, self.paths_by_dataset[dataset].get_path(file.name), file.tree, metadata)
             yield from file_meta.chunks(chunksize, align_clusters)
 
     def align_chunks(self, items: Iterable[WorkItem]) -> list[EventRange] | None:

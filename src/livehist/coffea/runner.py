@@ -37,6 +37,7 @@ IGNORED_OPTIONS = frozenset(
 )
 
 _SELECTION_OPTIONS = frozenset({"entries", "fraction", "max_events", "sample"})
+_SHIPPING_OPTIONS = frozenset({"files", "modules", "environment", "requirements"})
 
 ReportView = Callable[[View], None]
 
@@ -154,6 +155,26 @@ class Runner:
             warnings.warn("\n".join(["skipbadfiles: the result lacks these files:", *skipped_files]), stacklevel=2)
         return ProcessorQuery(query, processor_instance, self.savemetrics, skipped_files)
 
+    def resume(
+        self,
+        query_id: str,
+        fileset: Any,
+        processor_instance: Any,
+        *,
+        treename: str | None = None,
+        iteritems_options: Mapping[str, Any] | None = None,
+    ) -> ProcessorQuery:
+        """Process what a query of `fileset` lacks with a corrected processor, as `Query.resume(analysis=...)` does."""
+        query = self.get_query(query_id, processor_instance)
+        (inputs := Fileset.parse(fileset, treename)).scan_files(self.executor, self._skipped_classes)
+        metadata = {item.name: item.metadata for item in query.query.last_info.datasets}
+        for name in metadata.keys() | inputs.resolved.keys():
+            if name not in metadata or name not in inputs.resolved or not inputs.has_metadata(name, metadata[name]):
+                raise InvalidRequestError(f"data set {name!r} or its metadata differs from that of query {query_id}")
+        shipping = {name: value for name, value in self._query_options.items() if name in _SHIPPING_OPTIONS}
+        query.query.resume(self._build_analysis(inputs, processor_instance, iteritems_options), **shipping)
+        return query
+
     def preprocess(
         self,
         fileset: Any,
@@ -181,6 +202,19 @@ class Runner:
         for name in inputs.resolved:
             yield from itertools.islice(inputs.split_files(name, self.chunksize, self.align_clusters), max_item_count)
 
+    def _build_analysis(
+        self, inputs: Fileset, processor_instance: Any, iteritems_options: Mapping[str, Any] | None
+    ) -> ProcessorAnalysis:
+        return ProcessorAnalysis(
+            processor_instance,
+            self.schema,
+            inputs.build_entries(),
+            paths_by_dataset=inputs.paths_by_dataset,
+            lists_columns=self.savemetrics,
+            iteritems_options=iteritems_options,
+            skipped_classes=self._skipped_classes,
+        )
+
     def _submit_fileset(
         self,
         inputs: Fileset,
@@ -195,14 +229,7 @@ class Runner:
             is_prefix = inputs.work_items is None and _SELECTION_OPTIONS.isdisjoint(self._query_options)
             max_events = self.maxchunks * self.chunksize if is_prefix and self.maxchunks is not None else None
             inputs.scan_files(self.executor, self._skipped_classes, max_events)
-            analysis = ProcessorAnalysis(
-                processor_instance,
-                self.schema,
-                inputs.entries,
-                lists_columns=self.savemetrics,
-                iteritems_options=iteritems_options,
-                skipped_classes=self._skipped_classes,
-            )
+            analysis = self._build_analysis(inputs, processor_instance, iteritems_options)
             options: dict[str, Any] = {"empty_files": True, **self._query_options}
             if self._has_explicit_chunksize or self.chunksize != DEFAULT_CHUNK_SIZE:  # It turns off most splits.
                 options.setdefault("chunk_size", self.chunksize)
@@ -252,6 +279,7 @@ class Runner:
             warnings.warn(f"skipbadfiles: {error}", stacklevel=2)
             return error.view, None
         except QueryFailedError as error:
+            error.add_note(f"Runner.resume({query.query.id!r}, fileset, corrected_processor) keeps the saved chunks")
             raise error from rebuild_cause(error)
         except KeyboardInterrupt:
             query.query.stop()

@@ -1,12 +1,15 @@
 """`Query.resume(analysis=...)`."""
 
+import functools
 import json
 
 import pytest
 import uproot
+from coffea.nanoevents import BaseSchema
 
 import livehist
 from livehist.cli.main import main
+from livehist.coffea import Runner
 from tests.cluster.iteration import analyses
 
 
@@ -70,3 +73,22 @@ def test_command_replaces_code_that_has_saved_nothing_without_a_mark(cluster, cl
     assert (query.result().outputs, query.get_info().is_mixed) == (4000, False)
     with pytest.raises(livehist.InvalidRequestError, match="is complete"):
         query.resume(analysis=analyses.fill_histogram)
+
+
+def test_runner_resumes_with_a_corrected_processor(client, root):
+    def process(limit, events):
+        assert events.seed[0] < limit
+        return {events.metadata["filename"]: len(events) * events.metadata["factor"]}
+
+    runner = Runner(client, BaseSchema, on_error="skip")
+    fileset = {"dy": {"files": {f"{root}/dy/{index}.root": "Events" for index in range(4)}, "metadata": {"factor": 2}}}
+    query = runner.submit(fileset, functools.partial(process, 3))
+    with pytest.raises(livehist.IncompleteResultError):
+        query.result()
+    with pytest.raises(livehist.InvalidRequestError, match="'dy' or its metadata differs"):
+        runner.resume(
+            query.query.id, {"dy": fileset["dy"] | {"metadata": {"factor": 3}}}, functools.partial(process, 4)
+        )
+    view = runner.resume(query.query.id, fileset, functools.partial(process, 4)).result()
+    assert view.outputs == dict.fromkeys(fileset["dy"]["files"], 2000)
+    assert view.info.is_mixed

@@ -4,6 +4,7 @@ import functools
 import random
 import runpy
 import sys
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -148,6 +149,31 @@ def test_runner_processes_only_added_files(client, root):
         fileset = {"dy": [str(root / f"dy/{index}.root") for index in range(file_count)]}
         view = runner.submit(fileset, analyses.fill_histogram, treename="Events").result()
         assert (view.outputs["count"], count_new_events(view)) == (1000 * file_count, expected_count)
+
+
+def test_runner_recomputes_only_the_data_set_that_has_changed(client, root):
+    def process(events):
+        return {events.metadata["filename"]: len(events) * events.metadata["factor"]}
+
+    def run_fileset():
+        view = Runner(client, BaseSchema, reuse=True).submit(fileset, process, treename="Events").result()
+        assert view.outputs == {
+            path: 1000 * item["metadata"]["factor"] for item in fileset.values() for path in item["files"]
+        }
+        return count_new_events(view)
+
+    fileset = {"a": {"files": [f"{root}/dy/0.root", "dy/1.root"], "metadata": {"factor": 1, "year": "2018"}}}
+    assert run_fileset() == 2000
+    fileset["b"] = {"files": [f"{root}/dy/2.root"], "metadata": {"factor": 1}}
+    assert run_fileset() == 1000
+    fileset["b"]["metadata"]["factor"] = 2
+    assert run_fileset() == 1000
+    fileset["a"]["files"].append("dy/3.root")
+    assert run_fileset() == 1000
+    fileset["b"]["files"] = ["dy/2.root"]
+    assert run_fileset() == 1000
+    fileset["b"]["metadata"]["factor"] = Fraction(3)  # It travels with the code.
+    assert run_fileset() == 4000
 
 
 SCRIPT = """

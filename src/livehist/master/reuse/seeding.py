@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 
@@ -18,9 +19,11 @@ from livehist.master.reuse.keys import get_reuse_key
 from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
 from livehist.master.reuse.translation import Extract, translate_totals
 from livehist.model.chunks import ChunkPlan
-from livehist.model.codec import count_bytes, encode
+from livehist.model.codec import count_bytes, decode, encode
 from livehist.model.derived import PartsByTarget, list_part_files, merge_parts
+from livehist.model.fileset_paths import FILESET_PATHS_FILE, DatasetPaths
 from livehist.model.subchunks import select_descendants
+from livehist.model.urls import strip_credentials
 from livehist.outputs.dataset_totals import MAX_DATASET_COUNT, format_dataset_key
 from livehist.tasks import map_bounded, run_gil_bound
 
@@ -48,13 +51,16 @@ def _iter_totals(plan: ChunkPlan, coverage: BitMap) -> Iterator[tuple[str, str, 
 class _Selection:
     """Keeps the largest earlier total under each key, and under None the largest one of several."""
 
-    def __init__(self, query: StoredQuery, plan: ChunkPlan) -> None:
+    def __init__(self, query: StoredQuery, plan: ChunkPlan, paths: dict[str, DatasetPaths]) -> None:
+        self._paths = paths
         self.notes: dict[str | None, str] = {}  # Why the newest total under each key does not fit.
         self._query = query
         self._matcher = ChunkMatcher(plan)
         self._best: dict[str | None, _Candidate] = {}
 
-    def add_source(self, source: StoredQuery, state: QueryState, old_plan: ChunkPlan) -> None:
+    def add_source(
+        self, source: StoredQuery, state: QueryState, old_plan: ChunkPlan, old_paths: dict[str, DatasetPaths]
+    ) -> None:
         coverage, is_keyed = state.coverage, state.info.options.has_dataset_totals
         totals: list[tuple[str | None, list[str], BitMap]]
         totals = [(key, [dataset], chunks) for key, dataset, chunks in _iter_totals(old_plan, coverage)]
@@ -67,6 +73,8 @@ class _Selection:
             try:
                 for name in datasets:
                     self._check_metadata(source, name)
+                if any(old_paths.get(name) != self._paths.get(name) for name in datasets):
+                    self._check_paths(old_plan.list_ranges(chunks), old_paths)
                 extract = Extract(0, key, is_keyed, chunks, self._matcher.match_chunks(old_plan, chunks))
                 self._best[key] = _Candidate(source, state, extract, event_count, datasets)
             except ChunkMismatchError as error:
@@ -83,6 +91,11 @@ class _Selection:
             raise ChunkMismatchError(f"this query lacks data set {dataset!r}")
         if encode(metadata) != encode(source.definition.metadata_by_dataset[dataset]):  # 1 differs from 1.0 and True.
             raise ChunkMismatchError(f"the metadata of {dataset!r} has changed")
+
+    def _check_paths(self, ranges: list[tuple[str, str, int, int]], old_paths: dict[str, DatasetPaths]) -> None:
+        for dataset, name, _, _ in ranges:
+            if (path := old_paths[dataset].get_path(name)) != self._paths[dataset].get_path(name):
+                raise ChunkMismatchError(f"the fileset no longer has the path {strip_credentials(path):.200}")
 
 
 def _count_events(candidates: list[_Candidate]) -> int:
@@ -127,10 +140,11 @@ class ResultReuse:
             yield
 
     async def _seed_query(self, query: StoredQuery, plan: ChunkPlan, resources: contextlib.ExitStack) -> None:
-        selection, has_source = _Selection(query, plan), False
+        selection, has_source = _Selection(query, plan, await self._load_paths(query)), False
         async for source in self._iter_sources(query):
             has_source, state = True, source.state
-            await run_gil_bound(selection.add_source, source, state, await self._table.load_plan(source.plan_key))
+            old_plan, old_paths = await self._table.load_plan(source.plan_key), await self._load_paths(source)
+            await run_gil_bound(selection.add_source, source, state, old_plan, old_paths)
             if _count_events(selection.list_candidates()) == plan.total_event_count:
                 break
         candidates = selection.list_candidates()
@@ -141,6 +155,11 @@ class ResultReuse:
             query.record_event("not reused: no ended query has the same code, shipped files, variables and options")
         if candidates:
             await self._copy_totals(query, plan, candidates, resources)
+
+    async def _load_paths(self, query: StoredQuery) -> dict[str, DatasetPaths]:
+        digest = dict(query.definition.code.files).get(FILESET_PATHS_FILE)
+        paths = {} if digest is None else decode(await self._table.get_artifact(digest), dict[str, DatasetPaths])
+        return defaultdict(DatasetPaths, paths)
 
     async def _iter_sources(self, query: StoredQuery) -> AsyncIterator[StoredQuery]:
         for query_id in self._table.list_reusable_ids(query.user, query.definition.reuse_key)[:MAX_SOURCE_COUNT]:
