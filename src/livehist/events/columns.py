@@ -1,18 +1,19 @@
 """The columns of one chunk, each read at most once."""
 
-import contextlib
 import threading
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, NoReturn, Self
 
 import awkward as ak
 import numpy as np
+from numpy.typing import NDArray
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.cache.file_cache import FileCache
 from livehist.events.decoding.compression import DECOMPRESSION_ERRORS
-from livehist.events.decoding.decoder import ColumnBuffers, RangeDecoder
+from livehist.events.decoding.decoder import ColumnBuffers, Offsets, RangeDecoder
 from livehist.events.decoding.formulas import evaluate_formula
 from livehist.events.decoding.leaf_lists import decode_leaf_list
 from livehist.events.decoding.library_reader import LibraryReader
@@ -22,11 +23,26 @@ from livehist.events.formats.parser import open_with_library, translate_errors
 from livehist.events.forms import BranchNotFoundError, parse_form
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.schema import WILDCARD_NAME, Branch, Layout
+from livehist.fast_awkward.layouts import create_layout, create_lists
 from livehist.model.codec import Buffer
 from livehist.model.files import ColumnPrediction, FileRecord
 
 # What `RangeDecoder` decodes to numpy arrays.
 _NUMERIC_LAYOUTS = {Layout.BASKET_FLAT, Layout.BASKET_LIST, Layout.PAGE_FLAT, Layout.PAGE_LIST, Layout.PAGE_COUNTS}
+
+
+class _ReadGuard:
+    def __init__(self) -> None:
+        self.error: ReadError | None = None
+        self._lock = threading.RLock()
+
+    def __enter__(self) -> None:
+        self._lock.acquire()
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        if error is not None and isinstance(error, ReadError):
+            self.error = self.error or error
+        self._lock.release()
 
 
 class ChunkColumns:
@@ -48,7 +64,6 @@ class ChunkColumns:
         self.schema = self.file_schema = index.get_schema()
         self.schema_key: Hashable = index.schema_key
         self.branch_names = self.schema.names
-        self.read_error: ReadError | None = None
         self.omits_empty_files, self.empty_file_share = False, 1.0  # See `Chunk`.
         self.on_read: Callable[[Sequence[str]], None] | None = None  # Gets the branches that the analysis requests.
         self._fetcher = fetcher
@@ -59,11 +74,15 @@ class ChunkColumns:
         self._buffers: dict[str, ColumnBuffers] = {}
         self._layouts: dict[str, ak.contents.Content] = {}
         self._index_by_offsets_id: dict[int, ak.index.Index64] = {}
-        self._lock = threading.RLock()
+        self._guard = _ReadGuard()
 
     def __deepcopy__(self, memo: object) -> Self:
         """Arrays refer to their chunk in their `attrs`. A copy of one belongs to the same chunk."""
         return self
+
+    @property
+    def read_error(self) -> ReadError | None:
+        return self._guard.error
 
     @property
     def bytes_read(self) -> int:
@@ -76,9 +95,7 @@ class ChunkColumns:
         return self._fetcher.read_seconds
 
     def get_branch(self, name: str) -> Branch:
-        if name not in self.schema:
-            self.reject_name(name, self.branch_names)
-        return self.schema[name]
+        return self.schema.find_branch(name) or self.reject_name(name, self.branch_names)
 
     def list_members(self) -> "list[ChunkColumns]":
         """Return the columns of each of the chunk's files. It has several only with `join_files`."""
@@ -121,14 +138,17 @@ class ChunkColumns:
     def read_layout(self, name: str) -> ak.contents.Content:
         """Return the column as a packed layout."""
         branch = self.get_branch(name)
-        if branch.name not in self._layouts:
+        if (layout := self._layouts.get(branch.name)) is None:
+            if self.on_read is not None:
+                self.on_read([branch.name])
             if branch.layout not in _NUMERIC_LAYOUTS:
-                if self.on_read is not None:
-                    self.on_read([branch.name])
-                self._layouts[branch.name] = self._read_structured(branch)
+                layout = self._read_structured(branch)
             else:
-                self._layouts[branch.name] = self._build_layout(self.read_buffers([name])[0])
-        return self._layouts[branch.name]
+                if branch.name not in self._buffers:
+                    self._decode_branches([branch])
+                layout = self._build_layout(*self._buffers[branch.name])
+            self._layouts[branch.name] = layout
+        return layout
 
     def read_buffers(self, names: Sequence[str]) -> list[ColumnBuffers]:
         """Return (offsets or None, values) for columns of numbers or lists of numbers, with one vectored read."""
@@ -142,18 +162,12 @@ class ChunkColumns:
             self._decode_branches(list(pending.values()))
         return [self._buffers[branch.name] for branch in branches]
 
-    @contextlib.contextmanager
-    def guard_read(self) -> Iterator[None]:
+    def guard_read(self) -> AbstractContextManager[None]:
         """Serialize reads, and record the first `ReadError` in case user code catches it."""
-        with self._lock:
-            try:
-                yield
-            except ReadError as error:
-                self.read_error = self.read_error or error
-                raise
+        return self._guard
 
     def _decode_branches(self, branches: list[Branch]) -> None:
-        with self.guard_read():
+        with self._guard:
             current_branches = branches
             try:
                 self._decoder.fetch_branches(branches)
@@ -165,17 +179,16 @@ class ChunkColumns:
                 names = " or ".join(repr(branch.name) for branch in current_branches)
                 raise ReadError(f"branch {names} of {self.file.name} is corrupt: {error}") from error
 
-    def _build_layout(self, buffers: ColumnBuffers) -> ak.contents.Content:
-        offsets, values = buffers
-        layout = ak.contents.NumpyArray(values)
+    def _build_layout(self, offsets: Offsets | None, values: NDArray[Any]) -> ak.contents.Content:
+        layout = create_layout(ak.contents.NumpyArray, None, _data=values)
         if values.ndim > 1:
             layout = layout.to_RegularArray()
         if offsets is None:
             return layout
         # awkward broadcasts lists without comparing their offsets if they have the same `Index` object.
-        if id(offsets) not in self._index_by_offsets_id:
-            self._index_by_offsets_id[id(offsets)] = ak.index.Index64(offsets)
-        return ak.contents.ListOffsetArray(self._index_by_offsets_id[id(offsets)], layout)
+        if (index := self._index_by_offsets_id.get(id(offsets))) is None:
+            index = self._index_by_offsets_id[id(offsets)] = ak.index.Index64(offsets)
+        return create_lists(index, layout)
 
     def _read_structured(self, branch: Branch) -> ak.contents.Content:
         """Read a branch whose layout is not in `_NUMERIC_LAYOUTS`."""

@@ -14,6 +14,7 @@ from livehist.events.columns import ChunkColumns
 from livehist.events.composed_columns import ComposedColumns, OpenFriend
 from livehist.events.decoding.baskets import compute_offsets
 from livehist.events.fetcher import BlockFetcher
+from livehist.events.index.aligned_streams import plan_aligned_streams
 from livehist.events.index.block_ranges import BlockRange, is_shared
 from livehist.events.index.planning import plan_prediction
 from livehist.events.joined_columns import JoinedColumns
@@ -137,11 +138,16 @@ class EventReader:
         if is_guess := not (names or file.entries or fetcher.uses_cache or is_local(fetcher.source)):
             names = self._guessed_names
         if new_names := names - fetcher.planned_names:
-            plan = plan_prediction(fetcher.index, ColumnPrediction(new_names, start, stop), self._cache.get_spans(file))
+            prediction, aligned = ColumnPrediction(new_names, start, stop), None
+            if not (fetcher.uses_cache or fetcher.planned_names):
+                aligned = plan_aligned_streams(fetcher.index, prediction, file.size)
+            if aligned is not None:
+                prediction = ColumnPrediction(aligned.other_names, start, stop)
+            plan = plan_prediction(fetcher.index, prediction, self._cache.get_spans(file)) if prediction.names else []
             file_key, last_stop, last_plan = self._last_plan
             self._last_plan = get_file_key(file), stop, set(plan)
             if (file_key, last_stop) == (get_file_key(file), start):  # The previous chunk will keep what they share.
                 plan = [item for item in plan if not (item in last_plan and _is_kept(item, start, stop))]
-            fetcher.predict_blocks(plan, is_guess)
+            fetcher.predict_blocks(plan, is_guess, aligned)
             fetcher.planned_names |= new_names
         return ColumnPrediction(fetcher.predicted_names, start, stop)

@@ -86,6 +86,11 @@ def check_default_options(array: Any, highlevel: bool, behavior: Any, attrs: Any
     check_supported(is_array(array) and highlevel is True and behavior is None and attrs is None)
 
 
+def convert_to_numpy(array: Any, allow_missing: bool) -> Any:
+    check_supported(is_array(array) and type(array._layout) is NumpyArray)
+    return get_buffer(array._layout)
+
+
 def iter_numbers(self: Any) -> Iterator[Any]:
     check_supported(type(self._layout) is NumpyArray)
     return (number for number in get_buffer(self._layout))

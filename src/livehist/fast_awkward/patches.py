@@ -48,6 +48,7 @@ _FAST_PATH_BY_ATTRIBUTE: dict[tuple[Any, str], Function] = {
     (ak.operations.ak_num, "_impl"): reducers.count_items,
     (ak.operations.ak_firsts, "_impl"): reducers.select_first_items,
     (ak.operations.ak_flatten, "_impl"): reducers.flatten_numbers,
+    (ak.operations.ak_to_numpy, "_impl"): arrays.convert_to_numpy,
     (ListArray, "_combinations"): combinatorics.build_combinations,
     (ListOffsetArray, "_combinations"): combinatorics.build_combinations,
     (ak.operations.ak_cartesian, "_impl"): combinatorics.build_cartesian_product,

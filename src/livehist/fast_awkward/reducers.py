@@ -28,7 +28,11 @@ def select_first_items(array: Any, axis: Any, highlevel: bool, behavior: Any, at
 
 
 def flatten_numbers(array: Any, axis: Any, highlevel: bool, behavior: Any, attrs: Any) -> Any:
-    check_supported(axis is None)
+    if axis is not None:
+        lists = _get_outer_lists(array, axis, highlevel, behavior, attrs)
+        lists = layouts.pack_scattered_lists(lists) if type(lists) is ListArray else lists
+        check_supported(type(lists) is ListOffsetArray and type(lists._content) is NumpyArray)
+        return arrays.wrap_result(layouts.pack_lists(lists)[1], (array,))
     arrays.check_default_options(array, highlevel, behavior, attrs)
     layout = inner = arrays.get_layout(array)
     while type(layout := layouts.remove_index(layout)) is not NumpyArray:

@@ -57,13 +57,13 @@ def real_events(public_files):
     ids=["unmodified", "masked", "replaced_field"],
 )
 def test_only_the_used_columns_are_read(tmp_path, events, monkeypatch, transform):
-    read_names, read_buffers = set(), ChunkColumns.read_buffers
+    read_names, decode_branches = set(), ChunkColumns._decode_branches
 
-    def record_names(columns, names):
-        read_names.update(names)
-        return read_buffers(columns, names)
+    def record_names(columns, branches):
+        read_names.update(branch.name for branch in branches)
+        return decode_branches(columns, branches)
 
-    monkeypatch.setattr(ChunkColumns, "read_buffers", record_names)
+    monkeypatch.setattr(ChunkColumns, "_decode_branches", record_names)
     with uproot.open(tmp_path / "events.root") as file:
         expected = transform(file["Events"].arrays(entry_start=10))
     assert sum_values(transform(events)).tolist() == sum_values(expected).tolist()

@@ -16,10 +16,12 @@ from msgspec.structs import replace
 
 from livehist.errors import ReadError
 from livehist.events import fetcher, local_reads
+from livehist.events.backends import local
 from livehist.events.backends.local import LocalFile
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.decoding.kernels import merge_ranges
 from livehist.events.files import describe_file
+from livehist.events.index.file_index import FileIndex
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from livehist.executor import read_buffer
@@ -263,3 +265,30 @@ def test_reuse_needs_the_same_branches_and_a_scan_that_fits_the_cache(tmp_path, 
             results.add((job_id, policy.is_reused(job_id, chunk, frozenset(job_names))))
             policy.record_reads(job_id, [chunk], frozenset(job_names), 1 << 20)
     assert results == {("first", False), ("second", is_reused)}
+
+
+@pytest.mark.parametrize("write_file", [write_ttree, write_rntuple])
+def test_whole_clusters_are_planned_without_block_ranges(tmp_path, monkeypatch, write_file):
+    file, reader = register_file(path := write_file(tmp_path / "a", COLUMNS)), EventReader()
+    names, (_, start, stop, *_) = ["MET_pt", "Muon_pt", "Muon_charge"], file.cluster_boundaries
+    with contextlib.closing(open_source(str(path), file, None)) as source:
+        check_columns(first := reader.open_chunk(source, file, start, stop), names)
+        monkeypatch.delattr(FileIndex, "find_block_ranges")
+        second = reader.open_chunk(source, file, start, stop)
+        if write_file is write_rntuple:  # Only baskets are also decoded without them.
+            monkeypatch.undo()
+        check_columns(second, names)
+        assert second.bytes_read == first.bytes_read > 0
+
+
+@pytest.mark.parametrize("name", ["MET_pt", "nMuon", "Muon_pt"])
+def test_corrupt_basket_of_predicted_branch_is_named(tmp_path, monkeypatch, name):
+    file, reader = register_file(path := write_ttree(tmp_path / "a", COLUMNS)), EventReader()
+    names, (_, start, stop, *_) = ["MET_pt", "nMuon", "Muon_pt"], file.cluster_boundaries
+    with contextlib.closing(open_source(str(path), file, None)) as source:
+        (columns := reader.open_chunk(source, file, 0, start)).read_buffers(names)
+        ((offset, size),) = columns.index.find_block_ranges(columns.schema[name].values, start, stop)[0].ranges
+        invert_byte(path, offset + size - 2)
+        monkeypatch.setattr(local, "_encode_stamp", lambda _: source.handle.stamp)
+        with pytest.raises(ReadError, match=f"branch '{name}'.*differs from its checksum"):
+            reader.open_chunk(source, file, start, stop).read_buffers(names)

@@ -164,6 +164,7 @@ UNARY_OPERATIONS = {
     "firsts": ak.firsts,
     "flatten": ak.flatten,
     "flatten all": lambda array: ak.flatten(array, axis=None),
+    "to numpy": ak.to_numpy,
     "pad": lambda array: ak.pad_none(array, 2, clip=True),
     "missing": ak.is_none,
     "fill with boolean": lambda array: ak.fill_none(array, True),

@@ -5,6 +5,7 @@ vary in size, a trailer: a 32-bit count and the position of each entry, measured
 Under `kGenerateOffsetMap`, the trailer has a zero and the size of each entry instead, and counted lists have none.
 """
 
+import functools
 import itertools
 import math
 from typing import Any, NamedTuple
@@ -65,6 +66,12 @@ def compute_offsets(counts: NDArray[Any]) -> NDArray[np.int64]:
 def _get_swap_size(dtype: str) -> int:
     """The bytes of a packed number, whose dtype is void, keep their order."""
     return 1 if (item_type := np.dtype(dtype)).kind == "V" else item_type.itemsize
+
+
+@functools.cache
+def describe_items(dtype: str, item_shape: tuple[int, ...]) -> tuple[np.dtype[Any], int, int]:
+    """Return the parsed `dtype`, the size of an item, and the size of the units whose bytes are reversed."""
+    return np.dtype(dtype), compute_item_size(dtype, item_shape), _get_swap_size(dtype)
 
 
 def _convert_values(content: NDArray[np.uint8], dtype: str, item_shape: tuple[int, ...]) -> NDArray[Any]:

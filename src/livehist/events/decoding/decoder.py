@@ -15,6 +15,7 @@ from livehist.events.decoding import baskets
 from livehist.events.decoding.basket_keys import BasketKeys, SerializedEntries
 from livehist.events.decoding.conversions import apply_conversion
 from livehist.events.decoding.pages import decode_pages
+from livehist.events.decoding.stored_blocks import decode_aligned_baskets
 from livehist.events.fetcher import BlockFetcher
 from livehist.events.index.block_ranges import BlockRange, is_shared
 from livehist.events.index.file_index import FileIndex
@@ -25,6 +26,8 @@ from livehist.model.files import ColumnPrediction
 T = TypeVar("T")
 Offsets = NDArray[np.int64]
 ColumnBuffers = tuple[Offsets | None, NDArray[Any]]
+
+_NO_OFFSETS = np.empty(0, np.int64)
 
 
 def _rebase_offsets(offsets: Offsets) -> Offsets:
@@ -59,6 +62,7 @@ class RangeDecoder:
         self._prediction = prediction
         self._start = prediction.start
         self._stop = prediction.stop
+        self._aligned_values: dict[int, NDArray[Any]] = {}  # By stream ID.
         self._flat_values: dict[BlockRange, NDArray[Any]] = {}
         self._offsets_by_range: dict[tuple[str | int, int, int], Offsets] = {}
         self._offsets_by_collection: dict[str | int, Offsets] = {}
@@ -70,7 +74,7 @@ class RangeDecoder:
             self._fetcher.request_blocks(plan_block_ranges(self._index, branches, self._start, self._stop, self._spans))
 
     def decode_branch(self, branch: Branch) -> ColumnBuffers:
-        offsets, stored = self._decode_stored_numbers(branch)
+        offsets, stored = self._decode_aligned_lists(branch) or self._decode_stored_numbers(branch)
         return offsets, apply_conversion(stored, branch.conversion)
 
     def extract_entries(self, branch: Branch) -> list[SerializedEntries]:
@@ -96,6 +100,27 @@ class RangeDecoder:
             return None, values.copy() if branch.values in self._schema.counter_streams else values
         return self._decode_list_baskets(branch, branch.values)
 
+    def _decode_aligned_values(self, branch: Branch, stream: Stream, offsets: Offsets) -> NDArray[Any] | None:
+        """Decode predicted baskets that end with this range in one compiled call. The general path names any fault."""
+        if self._index.is_lzma or (blocks := self._fetcher.find_aligned_blocks(stream.id)) is None:
+            return None
+        dtype, item_size, swap_size = baskets.describe_items(stream.dtype, branch.item_shape)
+        content = decode_aligned_baskets(blocks, self._index.tables, self._start, offsets, item_size, swap_size)
+        if content is None:
+            return None
+        self._fetcher.release_aligned_blocks(stream.id)
+        return content.view(dtype).reshape(-1, *branch.item_shape) if branch.item_shape else content.view(dtype)
+
+    def _decode_aligned_lists(self, branch: Branch) -> ColumnBuffers | None:
+        if (counter := branch.counter) is None or branch.header_size or (stream := branch.values) is None:
+            return None
+        if not self._fetcher.is_aligned(stream.id):
+            return None
+        offsets = self._read_offsets(counter, self._start, self._stop)
+        if (values := self._decode_aligned_values(branch, stream, offsets)) is None:
+            return None
+        return self._offsets_by_collection.setdefault(counter, offsets), values
+
     def _load_range(
         self, block_range: BlockRange, decode: Callable[[BlockRange], T], used_range: tuple[int, int] | None = None
     ) -> T:
@@ -117,6 +142,11 @@ class RangeDecoder:
 
     def _decode_flat_baskets(self, branch: Branch, start: int, stop: int) -> NDArray[Any]:
         assert branch.values is not None
+        if start == self._start and stop == self._stop:
+            values = self._aligned_values.get(branch.values.id)
+            values = self._decode_aligned_values(branch, branch.values, _NO_OFFSETS) if values is None else values
+            if values is not None:
+                return self._aligned_values.setdefault(branch.values.id, values)
         block_ranges = self._index.find_block_ranges(branch.values, start, stop)
         decode, parts = functools.partial(self._decode_flat_range, branch), []
         for block_range in block_ranges:
@@ -127,14 +157,16 @@ class RangeDecoder:
             return _concatenate_values(parts, branch.values, branch.item_shape)
         return parts[0]
 
+    def _read_offsets(self, counter: str, start: int, stop: int) -> Offsets:
+        if (offsets := self._offsets_by_range.get(key := (counter, start, stop))) is None:
+            counts = self._decode_flat_baskets(self._schema[counter], start, stop)
+            offsets = self._offsets_by_range[key] = baskets.compute_offsets(counts)
+        return offsets
+
     def _read_counter_offsets(self, counter: str, item_size: int, header_size: int, keys: BasketKeys) -> Offsets | None:
         """Return the offsets of the baskets' lists, or None if `counter` disagrees with a basket's size."""
         boundaries = keys.boundaries
-        key = counter, boundaries[0], boundaries[-1]
-        if key not in self._offsets_by_range:
-            counts = self._decode_flat_baskets(self._schema[counter], boundaries[0], boundaries[-1])
-            self._offsets_by_range[key] = baskets.compute_offsets(counts)
-        offsets = self._offsets_by_range[key]
+        offsets = self._read_offsets(counter, boundaries[0], boundaries[-1])
         if (sizes_key := (counter, item_size, header_size, tuple(boundaries))) not in self._data_sizes:
             entries = np.array(boundaries) - boundaries[0]
             ends = offsets[entries] * item_size + entries * header_size

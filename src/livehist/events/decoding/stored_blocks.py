@@ -20,12 +20,16 @@ from livehist.events.decoding.basket_keys import KEY_END, KEY_START
 from livehist.events.decoding.compression import decompress_into
 from livehist.events.decoding.kernels import can_cache_kernels, load_big_endian, swap_bytes
 from livehist.events.index.block_ranges import BlockRange
+from livehist.events.index.file_index import IndexTables
 from livehist.events.index.schema import PAGE_CHECKSUM_SIZE
 from livehist.model.codec import Buffer
 from livehist.system.native_calls import call_address, get_function_address
 
 # The rows of a payload table, which has one column per block. Only the first `DATA_SIZE` bytes of a content are needed.
 POSITION, PAYLOAD_SIZE, CONTENT_SIZE, DATA_SIZE, KEY_SIZE = range(5)
+
+# A buffer and positions in it; then the blocks' first index among those, their first row in the index, and their count.
+AlignedBlocks = tuple[NDArray[np.uint8], NDArray[np.int64], int, int, int]
 
 _FRAME_HEADER_SIZE = 9
 _MAX_FRAME_BYTES = 0xFFFFFF
@@ -43,7 +47,10 @@ _zstd.ZSTD_createDCtx.restype = _deflate.libdeflate_alloc_decompressor.restype =
 _XXH3_NAME = "XXH3_64bits_dispatch" if hasattr(_xxhash, "XXH3_64bits_dispatch") else "XXH3_64bits"  # x86 has both.
 _XXH3_ADDRESS = get_function_address(_xxhash, _XXH3_NAME)
 # The items of `_Codecs.addresses`. The last six are the `ZSTD_outBuffer` and the `ZSTD_inBuffer` of a call.
-_RESET_ZSTD, _RUN_ZSTD, _RUN_ZLIB, _RUN_LZ4, _XXH64, _ZSTD_CONTEXT, _ZLIB_CONTEXT, _OUTPUT, _INPUT = *range(8), 10
+_RESET_ZSTD, _RUN_ZSTD, _RUN_ZLIB, _RUN_LZ4, _XXH64, _XXH3, _ZSTD_CONTEXT, _ZLIB_CONTEXT, _OUTPUT, _INPUT = (
+    *range(9),
+    11,
+)
 
 _BYTES, _INTEGERS = Array(uint8, 1, "C", readonly=True), Array(int64, 1, "C", readonly=True)
 
@@ -60,6 +67,7 @@ class _Codecs:
             get_function_address(_deflate, "libdeflate_zlib_decompress"),
             get_function_address(_lz4, "LZ4_decompress_safe"),
             get_function_address(_xxhash, "XXH64"),
+            _XXH3_ADDRESS,
         ]
         contexts = _zstd.ZSTD_createDCtx(), _deflate.libdeflate_alloc_decompressor()
         if not all(contexts):
@@ -203,6 +211,52 @@ def _measure_output(table: Any) -> tuple[int, int]:
         capacity = max(capacity, size + min(table[CONTENT_SIZE, index], _MAX_FRAME_BYTES))
         size += table[DATA_SIZE, index]
     return size, max(size, capacity)
+
+
+@_compile(
+    numba.optional(uint8[::1])(
+        int64[::1], _BYTES, _INTEGERS, int64, int64, int64, _INTEGERS, _INTEGERS, int64, int64[::1], int64, int64
+    )
+)
+def _decode_baskets(
+    codecs: Any,
+    buffer: Any,
+    positions: Any,
+    first_position: int,
+    first_row: int,
+    count: int,
+    rows: Any,
+    checksums: Any,
+    start: int,
+    offsets: Any,
+    item_size: int,
+    swap_size: int,
+) -> Any:
+    positions, rows = positions[first_position:][:count], rows[3 * first_row :][: 3 * count]
+    table, first = np.empty((5, count), np.int64), 0
+    if _find_corrupt_block(codecs[_XXH3], buffer, positions, rows, checksums[first_row:][:count]) >= 0:
+        return None
+    if _parse_keys(buffer, positions, rows, start, table) >= 0:
+        return None
+    for index in range(count):
+        end = rows[3 * index + 2] - start
+        if table[DATA_SIZE, index] != (offsets[end] - offsets[first] if len(offsets) else end - first) * item_size:
+            return None
+        first = end
+    size, capacity = _measure_output(table)
+    output = np.empty(capacity, np.uint8)
+    return output[:size] if _decompress_payloads(codecs, buffer, table, output, swap_size) == count else None
+
+
+def decode_aligned_baskets(
+    blocks: AlignedBlocks, tables: IndexTables, start: int, offsets: NDArray[np.int64], item_size: int, swap_size: int
+) -> NDArray[np.uint8] | None:
+    """Verify, decompress and swap the baskets from entry `start` on. Without `offsets`, each entry has one item.
+
+    Return None if any basket has a fault or needs `StoredBlocks` for another reason.
+    """
+    codecs = _thread_state.codecs.addresses
+    return _decode_baskets(codecs, *blocks, tables.rows, tables.checksums, start, offsets, item_size, swap_size)  # type: ignore[no-any-return]
 
 
 class StoredBlocks(NamedTuple):

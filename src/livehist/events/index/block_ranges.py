@@ -17,6 +17,8 @@ from livehist.model.codec import Buffer
 MAX_REQUEST_BYTES = 32 << 20
 MAX_RANGE_COUNT = 1 << 20
 
+RangeKey = tuple[int, int, int]  # (stream ID, start, block count). It identifies a block range within its file.
+
 _ROW_SIZE = 24
 _MIN_SHARED_FRACTION = 1 / 8
 
@@ -68,6 +70,10 @@ class BlockRange(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, 
     @property
     def block_count(self) -> int:
         return len(self.rows) // _ROW_SIZE
+
+    @property
+    def key(self) -> RangeKey:
+        return self.stream.id, self.start, len(self.rows) // _ROW_SIZE
 
     def _list_column(self, index: int) -> list[int]:
         return memoryview(self.rows).cast("q")[index::3].tolist()

@@ -1,9 +1,11 @@
 """The basket index: where each basket of a TTree, or page of an RNTuple, is and which entries it holds."""
 
 import bisect
+import functools
 import itertools
 import re
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -54,7 +56,15 @@ class EntryOrder(msgspec.Struct, frozen=True, array_like=True):
     is_reshuffled: bool = False
 
 
-class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION_VERSION):
+class IndexTables(NamedTuple):
+    """Flat views of `block_table`, `first_rows` and `checksums`."""
+
+    rows: NDArray[np.int64]
+    first_rows: NDArray[np.int64]
+    checksums: NDArray[np.int64]
+
+
+class FileIndex(msgspec.Struct, frozen=True, array_like=True, dict=True, tag=INTERPRETATION_VERSION):
     """The index of one tree. Decoding it neither parses the schema nor copies the tables.
 
     `block_table` has one row (offset, size, stop) per block; stream i has the rows [first_rows[i], first_rows[i + 1]).
@@ -92,6 +102,16 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
     def is_parquet(self) -> bool:
         return self.metadata_stream is not None
 
+    @functools.cached_property
+    def tables(self) -> IndexTables:
+        tables = self.block_table, self.first_rows, self.checksums
+        return IndexTables(*(np.frombuffer(table.toreadonly(), _INTEGER) for table in tables))
+
+    @functools.cached_property
+    def _stream_sizes(self) -> list[int]:
+        ends = np.append(0, self.tables.rows[1::3].cumsum())
+        return np.diff(ends[self.tables.first_rows]).tolist()  # type: ignore[no-any-return]
+
     def get_schema(self) -> Schema:
         if (schema := _schemas.get(self.schema_key)) is None:
             schema = Schema(msgspec.msgpack.decode(zstandard.decompress(self.compressed_branches), type=list[Branch]))
@@ -106,14 +126,12 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
 
     def list_block_stops(self, stream: Stream) -> NDArray[np.int64]:
         first_row, stop_row = self.first_rows.cast("q")[stream.id : stream.id + 2]
-        return np.frombuffer(self.block_table, _INTEGER)[2::3][first_row:stop_row]
+        return self.tables.rows[2::3][first_row:stop_row]
 
     def estimate_entry_bytes(self, branch: Branch) -> float:
         """Return the mean compressed size of an entry's values. The boundaries of calls depend on it."""
-        sizes, first_rows = np.frombuffer(self.block_table, _INTEGER)[1::3], self.first_rows.cast("q")
         streams = branch.library_streams or filter(None, [branch.values or branch.offsets])
-        byte_count = sum(int(sizes[first_rows[item.id] : first_rows[item.id + 1]].sum()) for item in streams)
-        return byte_count / max(1, self.cluster_boundaries[-1])
+        return sum([self._stream_sizes[stream.id] for stream in streams]) / max(1, self.cluster_boundaries[-1])
 
     def find_metadata_ranges(self) -> list[BlockRange]:
         if (stream := self.metadata_stream) is None:
@@ -151,7 +169,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
 
     def sample_blocks(self, count: int) -> list[ByteRange]:
         """Return up to `count` blocks of the tree's own file, spread evenly over the bytes of all streams."""
-        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        rows = self.tables.rows.reshape(-1, 3)
         ends = np.where(rows[:, 0] < FILE_ADDRESS_SPAN, rows[:, 1].clip(0), 0).cumsum()
         if not ends.any():
             return []
@@ -160,7 +178,7 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, tag=INTERPRETATION
 
     def add_checksums(self, read_ranges: ReadRanges) -> "FileIndex":
         """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
-        rows = np.frombuffer(self.block_table, _INTEGER).reshape(-1, 3)
+        rows = self.tables.rows.reshape(-1, 3)
         order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]
         batch_numbers = rows[order, 0] // _CHECKSUM_BATCH_BYTES
         checksums = np.zeros(len(rows), "<u8")

@@ -110,6 +110,7 @@ class Schema:
         self.branches = branches
         self.names = [branch.name for branch in branches if branch.is_listed]
         self._branches = {branch.path: branch for branch in branches} | {branch.name: branch for branch in branches}
+        self.find_branch = self._branches.get
 
     @functools.cached_property
     def counter_streams(self) -> set[Stream | None]:
