@@ -20,6 +20,7 @@ from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.shares import Reservation
 from tests.simulation.analysis import analyze_chunk
 from tests.simulation.divisions import draw_depth, get_chunk, get_defect, get_plan_index
+from tests.simulation.held_sums import SimulatedSums
 from tests.simulation.kernel import Violation
 from tests.simulation.memory import SimulatedMemory
 from tests.simulation.timed_executors import TimedExecutors
@@ -55,6 +56,10 @@ class SimulatedExecutors(TimedExecutors):
         self._fetch_artifacts = fetch_artifacts
         self._fetched_digests = set()
         self._memory = SimulatedMemory(world, host)
+        self._sums = SimulatedSums(world)
+
+    def end_jobs(self, job_ids):
+        self._sums.end_jobs(job_ids)
 
     def truncate_run(self, run_id):
         """Sometimes the executor has already begun the first released chunk, which requires a valid lease."""
@@ -75,6 +80,11 @@ class SimulatedExecutors(TimedExecutors):
             self._checker.check_chunk_start(self._host, run.job, chunk)
 
     async def compute_result(self, job, run, servers):
+        with self._sums.use_executor(job) as executor:
+            await executor.merge_sums()
+            return executor.hold_outputs(await self._compute_outputs(job, run, servers), run.may_hold)
+
+    async def _compute_outputs(self, job, run, servers):
         run.job, run.begun_chunks = job, set()
         try:
             await self._fetch_code(job)

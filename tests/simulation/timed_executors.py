@@ -52,8 +52,9 @@ class TimedExecutors:
         self._runs = {}
         self._lease_deadline = math.inf
 
-    async def execute_run(self, job, chunks, servers, run_id, expected_seconds):
+    async def execute_run(self, job, chunks, servers, run_id, expected_seconds, may_hold):
         run = self._runs[run_id] = TimedRun(chunks)
+        run.may_hold = may_hold
         try:
             result = await self.compute_result(job, run, servers)
             result.usage.slot_seconds, result.usage.cpu_seconds = (

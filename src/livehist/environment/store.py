@@ -124,7 +124,7 @@ class EnvironmentStore:
             await self._check_size(directory)
 
     async def _check_size(self, directory: Path) -> int:
-        if (byte_count := await asyncio.to_thread(measure_disk_usage, directory, os.getpid())) > self._limit_bytes:
+        if (byte_count := await asyncio.to_thread(measure_disk_usage, [directory], os.getpid())) > self._limit_bytes:
             raise RequirementsError(f"it exceeds the worker's environment_cache_bytes of {self._limit_bytes}")
         return byte_count
 

@@ -28,6 +28,7 @@ from livehist.events.sources import Source, is_local
 from livehist.executor.call_timing import measure_call_cost
 from livehist.executor.console import ConsoleInput, debug_error
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
+from livehist.executor.held_sums import HeldSums
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.probes.state_probes import StateProbes
 from livehist.executor.profiler import Profiler
@@ -35,9 +36,11 @@ from livehist.executor.protocol import (
     ENVIRONMENT_FILE,
     FILES_DIRECTORY,
     MEMORY_ERROR_EXIT_CODE,
+    MIN_HELD_BYTES,
     AssignCode,
     CallCost,
     FileRequest,
+    MergeSums,
     RunReport,
     RunSpec,
     SharedStatus,
@@ -63,7 +66,7 @@ from livehist.shipping.query_environment import QueryEnvironment
 from livehist.system.channel import BlockingChannel
 from livehist.system.linux import libc
 
-REQUEST_TYPES: Any = RunSpec | TrimHeap
+REQUEST_TYPES: Any = RunSpec | MergeSums | TrimHeap
 # Code that runs once per chunk finds the CPU's caches cold. Chunks that take this long together share one pass of it.
 _BATCH_SECONDS = 0.02
 _MAX_REMOTE_FILE_COUNT = 4  # The daemon has opened that many ahead. The index of another would take round trips.
@@ -146,11 +149,16 @@ class Executor:
         self._splitter = ChunkSplitter(Path(assignment.scratch_directory))
         self._read_limit = ReadLimit(Path(assignment.scratch_directory))
         self._startup_listener = _StartupListener(status)
+        self._sums = HeldSums()
 
     def serve_runs(self, channel: BlockingChannel) -> None:
         """Run until the daemon closes `channel`, which raises `ConnectionError`."""
         while True:
-            if isinstance(request := channel.receive(REQUEST_TYPES)[0], RunSpec):
+            if isinstance(request := channel.receive(REQUEST_TYPES)[0], MergeSums):
+                channel.send(self._sums.merge_sums(request.sum_ids))
+                continue
+            self._sums.retain_sums(request.sum_ids)
+            if isinstance(request, RunSpec):
                 self._execute_run(request, channel)
             else:
                 self._reader.retain_prefetches(())
@@ -201,7 +209,9 @@ class Executor:
         report = msgspec.structs.replace(report, column_names=self._reader.predict_names(), libraries=libraries)
         with _measure_merge(report.usage):
             partial = total.finish_partial(spec.part_index)
-            payload = partial.encode(dense=True) if partial.coverage else []
+            if MIN_HELD_BYTES <= partial.byte_count <= spec.max_held_bytes and not report.failures:
+                report = msgspec.structs.replace(report, held=self._sums.add_sum(spec.new_sum_id, partial))
+            payload = partial.encode(dense=True) if partial.coverage and report.held is None else []
         report = msgspec.structs.replace(report, profile=self._profiler.finish_run())
         report.usage.cpu_seconds = time.process_time() - cpu_start
         with suppress(OSError, ValueError):  # The analysis may have closed the streams.

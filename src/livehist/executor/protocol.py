@@ -5,6 +5,7 @@ import sys
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
+from pyroaring import BitMap
 
 from livehist.errors import ReadError
 from livehist.events.index.block_ranges import BlockRequest
@@ -18,6 +19,9 @@ from livehist.model.subchunks import ChunkDivision
 from livehist.system.access_rules import list_home_directories, list_renewed_credential_paths
 
 MEMORY_ERROR_EXIT_CODE = 112
+MIN_HELD_BYTES = 64 << 10  # A smaller partial costs the daemon less than a `MergeSums`.
+
+_Size = Annotated[int, Meta(ge=0, lt=1 << 40)]
 
 # The contents of an executor's code directory, which belongs to one (user, code version).
 ANALYSIS_FILE = "analysis"
@@ -128,6 +132,23 @@ class AssignCode(Struct, frozen=True):
 class TrimHeap(Struct, frozen=True, array_like=True, tag=True):
     """To an idle executor: return free memory to the kernel. There is no reply."""
 
+    sum_ids: list[int]  # See `RunSpec`.
+
+
+class MergeSums(Struct, frozen=True, array_like=True, tag=True):
+    """To an idle executor: add the other held sums to the first. The reply is its new `SumLayout`."""
+
+    sum_ids: list[int]
+
+
+class SumLayout(Struct, frozen=True, array_like=True):
+    """A partial that stays in an executor. `ranges` have the address and size of each buffer of its encoding."""
+
+    coverage: BitMap
+    byte_count: _Size
+    entry_count: _Size
+    ranges: list[tuple[Annotated[int, Meta(ge=0, lt=1 << 62)], _Size]]
+
 
 class FileLocation(Struct, frozen=True, array_like=True):
     """A path that an executor opens itself, or a URL that it reads through its daemon."""
@@ -147,6 +168,9 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     hints: ReadHints = ReadHints()
     is_divisible: bool = False  # The run may end with a `ChunkDivision`.
     is_timing: bool = False  # The run only measures the `CallCost` of its chunk.
+    sum_ids: list[int] = []  # The executor frees its other held sums.
+    new_sum_id: int = 0  # It holds the outputs of a faultless run under this ID, if they are within the next limit.
+    max_held_bytes: int = 0
 
     def get_chunk(self, position: int) -> Chunk:
         """`position` may come from an executor."""
@@ -162,7 +186,7 @@ class CallCost(Struct, frozen=True, array_like=True):
 
 
 class RunReport(Struct, frozen=True, array_like=True):
-    """The reply to `RunSpec`. Its payload is the encoded partial, if any chunk succeeded."""
+    """The reply to `RunSpec`. Its payload is the encoded partial, if any chunk succeeded and it is not `held`."""
 
     failures: list[ChunkFailure]
     usage: Usage
@@ -171,6 +195,7 @@ class RunReport(Struct, frozen=True, array_like=True):
     profile: Profile | None = None
     division: ChunkDivision | None = None  # Of the last chunk that the run has started.
     call_cost: CallCost | None = None
+    held: SumLayout | None = None
 
 
 class ReadRemote(Struct, frozen=True, array_like=True, tag=True):

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from livehist.merging.handles import PartialHandle
 from livehist.model.chunks import Chunk
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
@@ -15,7 +16,6 @@ from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.model.subchunks import ChunkDivision, get_depth
-from livehist.outputs.partial import Partial
 from livehist.scheduling import constants
 from livehist.scheduling.estimator import Estimator, compute_urgent_weight, compute_weight, is_slow
 
@@ -144,10 +144,10 @@ class ChunkQueue:
     def is_stalled(self) -> bool:
         return bool(self.runs) and all(run.is_stalled for run in self.runs)
 
-    @property
-    def run_seconds(self) -> float:
+    def compute_run_seconds(self, slot_count: int) -> float:
         """No run reads ahead for the next one, so a disk that limits large calls idles between runs."""
-        return constants.MAX_LARGE_RUN_SECONDS if self._waits_for_disk else self.estimator.run_seconds
+        seconds = constants.MAX_LARGE_RUN_SECONDS if self._waits_for_disk else self.estimator.run_seconds
+        return max(seconds, slot_count * constants.RUN_INTERVAL_SECONDS)
 
     def find_wait_reason(self) -> WaitReason:
         """Return why the job has no slot."""
@@ -183,9 +183,9 @@ class ChunkQueue:
         return True
 
     def cut_run(self, run_id: int, slot_count: int, now: float) -> Run:
-        """Take one slot's part of the queue, up to `run_seconds`, so that runs shrink as the queue drains."""
+        """Take one slot's part of the queue, up to a time limit, so that runs shrink as the queue drains."""
         packet, seconds_per_weight = self._select_packet(slot_count), self.estimator.estimate.seconds_per_weight
-        max_cost = min(self._queued_cost / slot_count, self.run_seconds / seconds_per_weight)
+        max_cost = min(self._queued_cost / slot_count, self.compute_run_seconds(slot_count) / seconds_per_weight)
         # An undivided chunk that follows subchunks will probably be divided too, which ends its run.
         chunks = list(itertools.takewhile(lambda chunk: get_depth(chunk.index), packet.chunks)) or packet.chunks
         costs = itertools.accumulate(map(packet.compute_cost, chunks))
@@ -218,7 +218,7 @@ class ChunkQueue:
         run.set_chunks([chunk for chunk in run.chunks if chunk is not divided] + subchunks)
         self.return_chunks(run, BitMap(chunk.index for chunk in subchunks) - working)
 
-    def record_result(self, run: Run, partial: Partial, events: JobEvents) -> None:
+    def record_result(self, run: Run, partial: PartialHandle, events: JobEvents) -> None:
         """Learn from the result of `run`, and add to `events` what the parents should learn."""
         chunks, usage = [chunk for chunk in run.chunks if chunk.index in partial.coverage], events.usage
         self.estimator.partial_bytes = partial.byte_count

@@ -32,6 +32,7 @@ SHORT_JOB_PRIORITY = PREEMPTION_RATIO * LONG_JOB_PRIORITY
 
 # Sizes, in seconds per slot.
 RUN_SECONDS = 0.25
+RUN_INTERVAL_SECONDS = 0.003  # Between the runs of all slots of a worker. Each costs its daemon up to half of this.
 MAX_RUN_SECONDS = 2.0
 MAX_LARGE_RUN_SECONDS = 4.0  # Of a run that is lengthened for its partial, which costs up to a second at 200 MB.
 PACKET_SECONDS = 2.0

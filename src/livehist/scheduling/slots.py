@@ -138,7 +138,7 @@ class SlotScheduler:
     def tick(self, now: float) -> None:
         """Truncate each late run, so that its finished chunks are reported and its unstarted ones can move."""
         for run in (run for queue in self._queues for run in queue.runs if len(run.chunks) > 1):
-            seconds = min(run.estimate_seconds(), run.queue.run_seconds)
+            seconds = min(run.estimate_seconds(), run.queue.compute_run_seconds(self._slot_count))
             if not run.is_truncated and now - run.started_at > seconds + constants.RUN_SECONDS / 2:
                 run.is_truncated = True
                 self._commands.append(TruncateRun(run))

@@ -6,6 +6,7 @@ An orphan becomes a child of the nearest ancestor that adopts orphans, and its i
 import glob
 import os
 import resource
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -40,12 +41,22 @@ def list_children(pid: int) -> list[int]:
     return children
 
 
-def list_descendants(pid: int) -> list[int]:
-    """Includes the orphans that `pid` has marked and that its parent has adopted."""
+def map_orphans(parent_pid: int) -> dict[int, list[int]]:
+    """Return the orphans that `parent_pid` has adopted, by the ID of the process that has marked them."""
+    orphans_by_mark: dict[int, list[int]] = {}
+    for pid in list_children(parent_pid):
+        if (mark := read_mark(pid)) is not None and mark != pid:
+            orphans_by_mark.setdefault(mark, []).append(pid)
+    return orphans_by_mark
+
+
+def list_descendants(pid: int, orphans_by_mark: Mapping[int, list[int]] | None = None) -> list[int]:
+    """Includes the orphans that `pid` has marked. `orphans_by_mark` saves the call of `map_orphans` for its parent."""
     descendants = list_children(pid)
     with suppress(OSError, IndexError):  # It has been reaped.
-        parent_pid = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
-        descendants += [other for other in list_children(parent_pid) if other != pid and read_mark(other) == pid]
+        if orphans_by_mark is None:
+            orphans_by_mark = map_orphans(int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1]))
+        descendants += orphans_by_mark.get(pid, ())
     for descendant in descendants:
         descendants += list_children(descendant)
     return descendants

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import io
 import os
+import struct
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -15,6 +16,7 @@ PR_SET_NO_NEW_PRIVS = 38
 _MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _F_ADD_SEALS, _F_SEAL_SEAL, _F_SEAL_SHRINK, _F_SEAL_GROW = 1033, 1, 2, 4
 _MAX_VECTOR_LENGTH = 1024
+_IO_VECTOR = struct.Struct("PN")
 _PR_SET_PDEATHSIG = 1
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -76,6 +78,18 @@ def write_buffers(descriptor: int, buffers: Sequence[bytes | bytearray | memoryv
             raise OSError(errno.ENOSPC, f"wrote {written_size} bytes, expected {size}")
         offset += size
     return offset
+
+
+def read_process_memory(pid: int, ranges: Sequence[tuple[int, int]], target: memoryview) -> None:
+    """Fill `target` with the concatenation of `ranges`, each an address and a size in process `pid`."""
+    address = ctypes.addressof(ctypes.c_char.from_buffer(target))
+    for first in range(0, len(ranges), _MAX_VECTOR_LENGTH):
+        vector = ranges[first : first + _MAX_VECTOR_LENGTH]
+        size = sum(size for _, size in vector)
+        local, remote = (b"".join(_IO_VECTOR.pack(*item) for item in items) for items in ([(address, size)], vector))
+        if (read_size := call_libc("process_vm_readv", pid, local, 1, remote, len(vector), 0)) != size:
+            raise OSError(errno.EFAULT, f"read {read_size} bytes of process {pid}, expected {size}")
+        address += size
 
 
 def measure_run_queue_time(pid: int) -> float:

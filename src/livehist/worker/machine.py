@@ -20,6 +20,8 @@ from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue, Run
 from livehist.scheduling.constants import LONG_JOB_PRIORITY
 from livehist.scheduling.slots import SlotCommand, SlotScheduler
+from livehist.worker.executors.interface import HeldPartial
+from livehist.worker.held_outputs import FetchPartial, HeldOutputs
 from livehist.worker.output_machine import OutputCommand, OutputMachine
 from livehist.worker.submaster_search import SubmasterSearch
 
@@ -27,7 +29,7 @@ HEARTBEAT_SECONDS = 0.6
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 
-Command = Send | SlotCommand | OutputCommand
+Command = Send | SlotCommand | FetchPartial | OutputCommand
 
 
 class WorkerMachine:
@@ -36,6 +38,7 @@ class WorkerMachine:
     def __init__(self, member: Member, submaster_addresses: list[str]) -> None:
         self.uplink = Uplink(member.name, member)
         self.outputs = OutputMachine(self.uplink)
+        self.held = HeldOutputs(self.outputs)
         self.slots = SlotScheduler(member.name, member.slot_count)
         self._member = member
         self._submaster_addresses = submaster_addresses.copy()
@@ -121,17 +124,20 @@ class WorkerMachine:
         for queue in self._queues.values():
             self._is_report_due |= release(queue, queue.compute_working_chunks())
 
-    def finish_run(self, run: Run, partial: Partial | None, events: JobEvents, now: float) -> None:
+    def finish_run(self, run: Run, partial: Partial | HeldPartial | None, events: JobEvents, now: float) -> None:
         """The sub-master issues the chunks of `run` again that are neither in `partial` nor have failed."""
-        queue, job_id, is_complete = run.queue, run.queue.spec.id, False
+        queue, job_id, is_added, is_complete = run.queue, run.queue.spec.id, False, False
         if run in queue.runs:  # Otherwise it was cancelled.
             self.slots.charge_queues(now)
             self.slots.remove_run(run)
             if partial is not None and partial.coverage.issubset(run.indexes):
                 queue.record_result(run, partial, events)
-                is_complete = self.outputs.add_partial(job_id, partial) and len(partial.coverage) == len(run.chunks)
+                is_added = self.held.add_partial(job_id, partial)
+                is_complete = is_added and len(partial.coverage) == len(run.chunks)
             if events.startup_error:
                 self.slots.remove_queued_chunks(queue, queue.queued)
+        if isinstance(partial, HeldPartial) and not is_added:
+            partial.is_dropped = True
         self.uplink.add_events(events)
         # Runs share a report until the worker needs a packet.
         self._has_deferred_report = True
@@ -162,6 +168,7 @@ class WorkerMachine:
         self._is_report_due |= self._is_heartbeat_due(now)
         self._is_report_due |= self._has_deferred_report and now - self.uplink.reported_at >= self._report_interval
         self.slots.tick(now)
+        self.held.tick()
         if now - self._probed_at >= HEARTBEAT_SECONDS:
             if self._submaster_index != 0:
                 self._send_probe(0, now)
@@ -179,6 +186,7 @@ class WorkerMachine:
         may_report = self.uplink.is_acknowledged or self.uplink.needs_snapshot or self._is_heartbeat_due(now)
         if may_report and (self._is_report_due or self.outputs.is_report_due):
             commands.append(Send(address, self._build_report(now)))
+        commands += self.held.take_commands(lambda job_id: bool(self._queues[job_id].queued))
         commands += self.outputs.take_commands(address)  # A partial that is being merged cannot be attached.
         return commands
 
@@ -187,6 +195,7 @@ class WorkerMachine:
         busy_queues = {job_id: queue for job_id, queue in self._queues.items() if queue.has_chunks}
         working_by_job = {job_id: queue.compute_working_chunks() for job_id, queue in busy_queues.items()}
         job_reports = self.outputs.build_job_reports(working_by_job)
+        attachable_reports = self.held.complete_job_reports(job_reports)
         for job_id, queue in busy_queues.items():
             job_reports[job_id].backlog = queue.build_backlog(now)
         aged_job_ids = self._select_aged_jobs(job_reports, now)
@@ -200,7 +209,7 @@ class WorkerMachine:
             return self.uplink.build_report({}, 0, now)
         covered = {job_id: item for job_id, item in job_reports.items() if job_id not in aged_job_ids}
         report = self.uplink.build_report(covered, len(self.slots.active_runs), now, aged_job_ids)
-        report.partials = self.outputs.encode_attachments(job_reports)
+        report.partials = self.outputs.encode_attachments(attachable_reports)
         return report
 
     def _may_end_quietly(self, queue: ChunkQueue) -> bool:
@@ -226,7 +235,7 @@ class WorkerMachine:
         return replace(previous, backlog=backlog) == job_report
 
     def has_chunks(self) -> bool:
-        return any(queue.has_chunks for queue in self._queues.values()) or self.outputs.has_chunks()
+        return any(queue.has_chunks for queue in self._queues.values()) or self.held.has_chunks()
 
     def _send_probe(self, index: int, now: float) -> None:
         self._probed_at = now
@@ -246,7 +255,7 @@ class WorkerMachine:
         self._is_report_due = True
 
     def _discard_job(self, job_id: str) -> None:
-        self.outputs.end_job(job_id)
+        self.held.end_job(job_id)
         if queue := self._queues.get(job_id):
             self._is_report_due |= self.slots.discard_chunks(queue, queue.compute_working_chunks())
 
@@ -260,4 +269,4 @@ class WorkerMachine:
         for assignment in job_directive.assignments:
             self.slots.add_packet(queue, assignment, now)
             self._has_reported_free_slot = False
-        self.outputs.apply_job_directive(queue.spec.id, job_directive, queue.has_chunks)
+        self.held.apply_job_directive(queue.spec.id, job_directive, queue.has_chunks)

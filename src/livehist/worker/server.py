@@ -44,6 +44,7 @@ from livehist.tasks import TaskSet, get_time, run_all
 from livehist.timeline.recorder import Recorder
 from livehist.transport.interface import Network, Reply, Request
 from livehist.worker.executors.interface import Executors, FetchArtifacts, RunResult
+from livehist.worker.held_outputs import FetchPartial
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_server import OutputRequest, OutputServer
 
@@ -227,6 +228,8 @@ class WorkerServer:
                     self._tasks.spawn(self._prepare_environment(queue))
                 case PrefetchChunks():
                     self._tasks.spawn(self._prefetch_chunks(command))
+                case FetchPartial():
+                    self._tasks.spawn(self._fetch_partial(command))
                 case _:
                     self._outputs.execute_command(command)
 
@@ -239,7 +242,8 @@ class WorkerServer:
             if self._index_mirror is not None:
                 await self._index_mirror.fetch_indexes(run.chunks)
             servers, chunk_seconds = run.packet.assignment.servers, run.estimate_seconds() / len(run.chunks)
-            return await self._executors.execute_run(job, run.chunks, servers, run.id, chunk_seconds)
+            may_hold = bool(run.queue.queued)
+            return await self._executors.execute_run(job, run.chunks, servers, run.id, chunk_seconds, may_hold)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)
@@ -254,13 +258,21 @@ class WorkerServer:
         del self._run_tasks[run]
         self._last_run_ended_at = get_time()
         result = RunResult() if task.cancelled() else task.result()
-        self._recorder.finish_run(run.id, result.partial.coverage if result.partial else None, run.active_seconds)
+        partial = result.partial or result.held
+        self._recorder.finish_run(run.id, partial.coverage if partial else None, run.active_seconds)
         events = self._build_events(run.queue.spec.id, run.packet.assignment, result)
         with isolate_job_errors(events.job_id, self._machine.fail_job):
             if result.division is not None:
                 unstarted = run.indexes - result.list_attempted_chunks()
                 self._machine.divide_chunk(run, result.division, unstarted, events)
-            self._machine.finish_run(run, result.partial, events, get_time())
+            self._machine.finish_run(run, partial, events, get_time())
+        self._execute_commands()
+
+    async def _fetch_partial(self, command: FetchPartial) -> None:
+        outputs = None
+        with isolate_job_errors(command.job_id, self._machine.fail_job):
+            outputs = await command.partial.fetch_outputs()
+        self._machine.held.finish_fetch(command, outputs)
         self._execute_commands()
 
     def _truncate_run(self, run: Run) -> None:

@@ -54,6 +54,10 @@ class RunFiles:
         self._tasks: list[asyncio.Task[None]] = []
         self._parts: dict[tuple[int, Target], list[DerivedPart]] = {}  # By chunk index and target.
 
+    @property
+    def has_files(self) -> bool:
+        return bool(self._parts or self._upload or self._error or self._has_output_directory)
+
     async def serve_write(self, spec: RunSpec, request: WriteRequest) -> None:
         if self._storage is None:
             raise InvalidRequestError("this node has no directory for derived files")

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Protocol, TypeVar
 
 from pyroaring import BitMap
 
@@ -20,10 +21,54 @@ if TYPE_CHECKING:
 
 FetchArtifacts = Callable[[list[str]], Awaitable[Mapping[str, bytes]]]
 
+MAX_HELD_RUN_COUNT = 16  # Of one sum. It bounds the work that an executor's end can cost.
+
+
+@dataclass(eq=False)
+class HeldPartial(ABC):
+    """A partial that stays in its executor, which adds it to others once its claim is confirmed.
+
+    The worker sets `is_claimed` and `is_fetching`. The executors set `is_due` to have it fetched. Either side sets
+    `is_dropped`: the worker if it needs the partial no more, and the executors if it is lost or part of another.
+    """
+
+    coverage: BitMap
+    byte_count: int
+    entry_count: int
+    run_count: int = 1
+    is_claimed: bool = False
+    is_fetching: bool = False
+    is_due: bool = False
+    is_dropped: bool = False
+
+    @abstractmethod
+    async def fetch_outputs(self) -> Partial | None:
+        """Return a copy, whatever the executor is doing, or None if the partial is lost."""
+
+    def mark_lost(self) -> None:
+        self.is_dropped = True
+
+
+P = TypeVar("P", bound=HeldPartial)
+
+
+def absorb_claimed_partials(partials: Sequence[P]) -> list[P]:
+    """Return none, or at least two of one executor's partials. The first has taken over the others' chunks.
+
+    A lost claim would cost the whole sum, so only confirmed ones are selected.
+    """
+    selected = [item for item in partials if item.is_claimed and not (item.is_fetching or item.is_dropped)]
+    for other in selected[1:]:
+        total = selected[0]
+        total.coverage, other.coverage, other.is_dropped = total.coverage | other.coverage, BitMap(), True
+        total.run_count += other.run_count
+        total.is_due |= total.run_count >= MAX_HELD_RUN_COUNT
+    return selected if selected[1:] else []
+
 
 @dataclass
 class RunResult:
-    """`partial` covers the chunks that succeeded. A chunk neither in it nor in `failures` is simply issued again.
+    """`partial` or `held` covers the chunks that succeeded. Any other chunk that has no failure is issued again.
 
     `usage` counts every byte read as `node_bytes`; the worker knows the origin and reassigns them.
     `is_oversized` says that the last failure is that of a chunk which does not fit in memory.
@@ -39,10 +84,12 @@ class RunResult:
     profile: Profile | None = None
     division: ChunkDivision | None = None
     call_cost: CallCost | None = None  # Of a timing run.
+    held: HeldPartial | None = None
 
     def list_attempted_chunks(self) -> BitMap:
         chunks = BitMap(failure.chunk_index for failure in self.failures)
-        chunks.update([self.division.index] if self.division else [], self.partial.coverage if self.partial else [])
+        partial = self.partial or self.held
+        chunks.update([self.division.index] if self.division else [], partial.coverage if partial else [])
         return chunks
 
 
@@ -54,12 +101,14 @@ class Executors(Protocol):
         servers: Mapping[str, str],
         run_id: int = 0,
         expected_seconds: float = 0.0,
+        may_hold: bool = False,
     ) -> RunResult:
         """Run some or all of `chunks`. The caller has at most one unsuspended run per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
         `expected_seconds` is the scheduler's estimate per chunk, which may come from an earlier query.
+        With `may_hold`, the outputs may stay in the executor.
         """
 
     async def prepare_environment(self, job: Job) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Protocol
@@ -35,15 +36,20 @@ class MemoryBudget:
         self.executor_limit_bytes = executor_limit_bytes
         self._node = node
         self._slot_count = slot_count
+        self._core_count = min(slot_count, len(os.sched_getaffinity(0)))  # Only that many executors can grow at once.
         self._checked_headroom = 0  # At the last check, if `_timer` is set.
         self._reservations: list[Reservation] = []
         self._timer: asyncio.TimerHandle | None = None
 
     def can_admit(self, reservation: Reservation) -> bool:
         """Return whether all runs can reach their expected sizes, after any evictions that this justifies."""
-        needed_bytes = sum(max(0, item.expected_bytes - item.used_bytes) for item in (reservation, *self._reservations))
         # A small run does not wait for the growth of large ones, which the next check can still evict.
-        needed_bytes = min(needed_bytes, 2 * reservation.expected_bytes)
+        needed_bytes, max_bytes = 0, 2 * reservation.expected_bytes
+        for item in (reservation, *reversed(self._reservations)):
+            if (
+                needed_bytes := min(max_bytes, needed_bytes + max(0, item.expected_bytes - item.used_bytes))
+            ) == max_bytes:
+                break
         has_ample_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
         while not (has_ample_memory or self._free_memory(needed_bytes)):
             if not self._reclaim_share(reservation):
@@ -90,7 +96,7 @@ class MemoryBudget:
         if self._reservations:
             # An idle executor that starts a run before the next check may already use half of its limit.
             largest_bytes = max(self.executor_limit_bytes // 2, *(item.used_bytes for item in self._reservations))
-            margin_bytes = min(headroom / self._slot_count, self.executor_limit_bytes - largest_bytes)
+            margin_bytes = min(headroom / self._core_count, self.executor_limit_bytes - largest_bytes)
             delay = min(max(margin_bytes / MAX_GROWTH_BYTES_PER_SECOND, MIN_CHECK_SECONDS), MAX_CHECK_SECONDS)
             self._timer = asyncio.get_running_loop().call_later(delay, self.enforce_limits)
 

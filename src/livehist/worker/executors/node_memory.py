@@ -37,10 +37,10 @@ class WorkerMemory:
         self._count_environment_bytes = count_environment_bytes
         self._system = SystemMemory()
         self._limit_bytes = limit_bytes
-        self._total_bytes = min(self._system.total_bytes, limit_bytes or self._system.total_bytes)
-        self._reserve_bytes = min(int(RESERVE_FRACTION * self._total_bytes), MAX_RESERVE_BYTES_PER_SLOT * slot_count)
+        self.total_bytes = min(self._system.total_bytes, limit_bytes or self._system.total_bytes)
+        self._reserve_bytes = min(int(RESERVE_FRACTION * self.total_bytes), MAX_RESERVE_BYTES_PER_SLOT * slot_count)
         self._initial_daemon_bytes = _measure_daemon_bytes()
-        self.max_executor_bytes = int(EXECUTOR_FRACTION * self._total_bytes)
+        self.max_executor_bytes = int(EXECUTOR_FRACTION * self.total_bytes)
 
     def measure_headroom(self) -> int:
         executors = self._list_executors()
@@ -54,4 +54,4 @@ class WorkerMemory:
         return available_bytes - self._reserve_bytes
 
     def has_large_partials(self) -> bool:
-        return _measure_daemon_bytes() - self._initial_daemon_bytes > PARTIALS_FRACTION * self._total_bytes
+        return _measure_daemon_bytes() - self._initial_daemon_bytes > PARTIALS_FRACTION * self.total_bytes

@@ -2,23 +2,26 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 import math
 import operator
 import os
 import resource
 import shutil
+import statistics
 import time
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.environment.store import EnvironmentStore
-from livehist.errors import InvalidRequestError, LivehistError, UnavailableError
+from livehist.errors import InvalidRequestError, LivehistError, ProtocolError, UnavailableError
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.executor.protocol import (
     CallCost,
@@ -36,18 +39,18 @@ from livehist.model.files import StorageRoot, is_url
 from livehist.model.queries import ChunkFailure, FailureKind, Job
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.system import hung_paths
-from livehist.system.memory import list_pids_by_group
 from livehist.tasks import limit_running_time
 from livehist.transport.interface import Network
 from livehist.worker.derived.run_files import DerivedStorage, RunFiles
 from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
+from livehist.worker.executors.held_sums import SumSettings, merge_claimed_sums, wait_until_fetched
 from livehist.worker.executors.idle import IdleExecutors
 from livehist.worker.executors.interface import FetchArtifacts, RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
-from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess, ReadLine
+from livehist.worker.executors.processes import DESCRIPTOR_COUNT, ExecutorProcess, ProcessTable, ReadLine
 from livehist.worker.executors.runs import RunState
 from livehist.worker.executors.shares import Termination, select_victim
 from livehist.worker.executors.slow_chunks import SlowChunks
@@ -65,8 +68,12 @@ MAX_IDLE_SECONDS = 600.0
 MAX_UNTRIMMED_BYTES_PER_SLOT = 256 << 20  # Of idle executors. Each run of a trimmed one faults in its heap again.
 MIN_START_TIMEOUT_SECONDS = 20.0  # Otherwise the job's `chunk_timeout`.
 SCAN_INTERVAL_SECONDS = 0.5
+MAX_SCAN_CPU_FRACTION = 0.03  # Of one core. The interval grows with more than about 64 busy executors.
+MAX_SCAN_INTERVAL_SECONDS = 3.0
 MIN_DEFAULT_SCRATCH_BYTES, MAX_DEFAULT_SCRATCH_BYTES = 512 << 20, 8 << 30
 MIN_SCRATCH_SHARE_COUNT = 8  # All executors together may use this many times the limit of one, or once per slot.
+HELD_MEMORY_FRACTION = 1 / 32  # Of the memory per slot, for one sum. An executor has up to three.
+_LEASE_STEP_SECONDS = 0.05  # Every directive extends the lease, and each update visits all runs.
 _TIMING_RUN_ID = -1
 
 
@@ -74,6 +81,7 @@ _TIMING_RUN_ID = -1
 class _JobHistory:
     """What a job's earlier runs on this node have needed."""
 
+    sums: SumSettings
     expected_bytes: int = 0
     splits: Splits = field(default_factory=dict)
     has_own_timeout: bool = False  # The analysis has raised an exception after a suspension.
@@ -163,9 +171,12 @@ class ExecutorPool:
         self._idle = IdleExecutors(
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
         )
-        self._transfer_limit = TransferLimit(slot_count)
+        slot_bytes = min(self._budget.executor_limit_bytes, self._memory.total_bytes // slot_count)
+        sum_limits = int(HELD_MEMORY_FRACTION * slot_bytes), TransferLimit(slot_count)
         self._runs: list[RunState] = []
-        self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(_JobHistory)
+        self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(
+            lambda: _JobHistory(SumSettings(*sum_limits))
+        )
         self._lease_deadline = math.inf
 
     @property
@@ -194,8 +205,10 @@ class ExecutorPool:
         await self._reads.close()
 
     def set_lease_deadline(self, deadline: float) -> None:
-        self._lease_deadline = deadline
-        self._update_executors()
+        has_time = time.monotonic() + _LEASE_STEP_SECONDS * 10 < self._lease_deadline
+        if not (has_time and 0 <= deadline - self._lease_deadline < _LEASE_STEP_SECONDS):
+            self._lease_deadline = deadline
+            self._update_executors()
 
     def list_job_ids(self) -> list[str]:
         return sorted(self._idle.list_job_ids().union(self._history_by_job_id))
@@ -243,6 +256,7 @@ class ExecutorPool:
         servers: Mapping[str, str],
         run_id: int = 0,
         expected_seconds: float = 0.0,
+        may_hold: bool = False,
         may_divide: bool = True,
     ) -> RunResult:
         is_divisible = may_divide and job.options.plan_version >= FIRST_DIVISIBLE_PLAN_VERSION
@@ -253,7 +267,9 @@ class ExecutorPool:
                 spec.chunks.append(chunk)
             except LivehistError as error:
                 unreadable.append(failures.build_read_failure(chunk, error))
-        result = await self.execute_located_run(spec, servers, run_id, expected_seconds) if spec.chunks else RunResult()
+        result = RunResult()
+        if spec.chunks:
+            result = await self.execute_located_run(spec, servers, run_id, expected_seconds, may_hold)
         failed = {failure.chunk_index for failure in result.failures if failure.kind is FailureKind.READ}
         locations = (item for chunk, item in zip(spec.chunks, spec.locations, strict=True) if chunk.index in failed)
         if location := next(filter(None, locations), None):
@@ -262,12 +278,18 @@ class ExecutorPool:
         return result
 
     async def execute_located_run(
-        self, spec: RunSpec, servers: Mapping[str, str] = {}, run_id: int = 0, expected_seconds: float = 0.0
+        self,
+        spec: RunSpec,
+        servers: Mapping[str, str] = {},
+        run_id: int = 0,
+        expected_seconds: float = 0.0,
+        may_hold: bool = False,
     ) -> RunResult:
         """Like `execute_run`, for files whose locations the caller has resolved."""
         self._reads.prefetch_run(spec, servers)
         history = self._history_by_job_id[spec.job.id]
         self._runs.append(run := RunState(run_id, spec, history.expected_bytes, history.has_own_timeout))
+        run.may_hold = may_hold
         try:
             run_ranges, division = functools.partial(self._run_ranges, run, servers), None
             if spec.is_divisible:
@@ -310,6 +332,7 @@ class ExecutorPool:
         self, run: RunState, servers: Mapping[str, str], ranges: list[Chunk], part_index: int | None
     ) -> RunResult:
         """Run `ranges` in one executor, and again in another after each eviction."""
+        sum_settings = self._history_by_job_id[run.job.id].sums
         while True:
             run.set_ranges(ranges)
             if not run.ranges:  # A truncation has released the chunk that was to be split.
@@ -326,23 +349,47 @@ class ExecutorPool:
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
+                if not await self._merge_sums(executor):
+                    continue
                 spec = self._reads.add_hints(run.build_spec(part_index))
+                if run.may_hold and sum_settings.is_enabled and executor.is_readable and part_index is None:
+                    spec = replace(spec, max_held_bytes=sum_settings.max_bytes)
                 executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files)
                 find_division = run.find_division if part_index is None else None
-                supervisor = RunSupervisor(executor, spec, self._settings, self._transfer_limit, find_division)
+                supervisor = RunSupervisor(executor, spec, self._settings, sum_settings, find_division)
                 with files.watch_scratch_disk(run.job):
                     result = await self._supervise_run(run, executor, supervisor)
             self._reads.predictor.record_names(run.job, result.column_names)
             self._friend_reader.record_failures(spec, result.failures)
+            if (held := result.held) and files.has_files:  # Their references must be in the partial.
+                sum_settings.is_enabled, result.held = False, None
+                try:
+                    result.partial = await held.fetch_outputs()
+                finally:
+                    held.is_dropped = True
             is_evicted = supervisor.termination is Termination.EVICTED and result.partial is None
             has_died_idle = executor.run_count > 1 and result.failures and executor.status.chunk_position < 0
             if supervisor.has_analysis_raised and executor.was_stopped:
                 run.has_own_timeout = True
             elif not (is_evicted or has_died_idle):
-                if result.partial and not (result.failures or result.division):
+                if (result.partial or result.held) and not (result.failures or result.division):
                     self._reads.finish_run(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
+
+    async def _merge_sums(self, executor: ExecutorProcess) -> bool:
+        """Return False if that has ended the executor. If the sums did not match, the daemon's merge will say why."""
+        try:
+            await merge_claimed_sums(executor)
+        except BaseException as error:
+            self._launcher.discard_executor(executor)
+            if not isinstance(error, OSError | ProtocolError):
+                raise
+        return not executor.is_killed
+
+    async def _discard_after_fetches(self, executor: ExecutorProcess) -> None:
+        await wait_until_fetched(executor)
+        self._launcher.discard_executor(executor)
 
     async def _acquire_executor(self, job: Job) -> ExecutorProcess:
         """The start continues after a timeout, for a later run. Transfers and installations have their own limits."""
@@ -395,7 +442,9 @@ class ExecutorPool:
         try:
             with run.attach_executor(executor):
                 self._budget.monitor_executor(run.reservation, supervisor)
-                self._update_executors()
+                executor.status.lease_deadline = self._lease_deadline
+                if run.is_suspended:
+                    self._update_executors()
                 result = await supervisor.execute_run()
             has_failed = any(failure.kind.ends_run for failure in result.failures)
             is_reusable = not has_failed and executor.is_alive and not self._exceeds_idle_limits(executor)
@@ -404,6 +453,8 @@ class ExecutorPool:
             executor.requests.handler, executor.last_used_at = None, time.monotonic()
             if is_reusable:
                 self._idle.release_executor(executor, run.job)
+            elif executor.list_sum_ids():
+                self._launcher.start_task(self._discard_after_fetches(executor))
             else:
                 self._launcher.discard_executor(executor)
 
@@ -482,22 +533,29 @@ class ExecutorPool:
         return executor.last_used_at < time.monotonic() - MAX_IDLE_SECONDS or self._exceeds_idle_limits(executor)
 
     async def _inspect_executors(self) -> None:
+        scan_seconds = 0.0
         while True:
-            await asyncio.sleep(SCAN_INTERVAL_SECONDS)
+            interval = min(max(SCAN_INTERVAL_SECONDS, scan_seconds / MAX_SCAN_CPU_FRACTION), MAX_SCAN_INTERVAL_SECONDS)
+            await asyncio.sleep(interval)
             self._launcher.spare_check_due.set()  # Memory may have become free.
             if executors := self._list_executors():
                 with suppress(RuntimeError, OSError):  # The interpreter is exiting, or no descriptor is free.
-                    await asyncio.to_thread(_scan_executors, executors)
+                    scan_seconds = await asyncio.to_thread(_scan_executors, executors)
                 self._idle.discard_executors(self._is_expired)
                 self._trim_idle_executors()
                 self._budget.enforce_limits()
                 self._enforce_limit(operator.attrgetter("scratch_bytes"), self._total_scratch_bytes)
 
 
-def _scan_executors(executors: Iterable[ExecutorProcess]) -> None:
-    pids_by_group = list_pids_by_group()
+def _scan_executors(executors: Sequence[ExecutorProcess]) -> float:
+    """Return the CPU time that the scan would take if each executor cost the median, so that none can delay it."""
+    if not (executors := [executor for executor in executors if executor.needs_scan()]):
+        return 0.0
+    table, times = ProcessTable(), [time.thread_time()]
     for executor in executors:
-        executor.scan_resources(pids_by_group)
+        executor.scan_resources(table)
+        times.append(time.thread_time())
+    return len(executors) * statistics.median_low(stop - start for start, stop in itertools.pairwise(times))
 
 
 def _compute_scratch_limit(directory: Path, slot_count: int) -> int:

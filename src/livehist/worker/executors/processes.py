@@ -2,12 +2,14 @@
 
 import asyncio
 import ctypes
+import errno
+import functools
 import mmap
 import os
 import secrets
 import signal
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,15 +19,17 @@ from livehist.executor import protocol
 from livehist.model.codec import Buffer
 from livehist.model.urls import strip_credentials
 from livehist.system.channel import AsyncChannel
-from livehist.system.descendants import list_descendants
+from livehist.system.descendants import list_descendants, map_orphans
 from livehist.system.disk_usage import measure_disk_usage, measure_memory_files
-from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time
+from livehist.system.linux import create_memory_file, measure_process_time, measure_run_queue_time, read_process_memory
 from livehist.system.memory import (
     ProcessMemory,
+    list_pids_by_group,
     measure_descendant_bytes,
     measure_process_memory,
     measure_segment_bytes,
 )
+from livehist.worker.executors.interface import HeldPartial
 from livehist.worker.executors.output_capture import OutputCapture
 from livehist.worker.executors.templates import TemplateProcess
 from livehist.worker.reads.request_server import RequestServer
@@ -35,6 +39,17 @@ _MAX_UNTRIMMED_BYTES = 8 << 20  # Trimming a smaller heap costs more page faults
 _EXIT_POLL_SECONDS = 0.005
 
 ReadLine = Callable[[str], Awaitable[str]]  # Takes the text that precedes the input.
+
+
+class ProcessTable:
+    """What one scan of several executors needs to read only once."""
+
+    def __init__(self) -> None:
+        self._pids_by_group = list_pids_by_group()
+        self._map_orphans = functools.cache(map_orphans)
+
+    def list_descendants(self, pid: int, parent_pid: int) -> set[int]:
+        return {*self._pids_by_group.get(pid, ()), *list_descendants(pid, self._map_orphans(parent_pid))}
 
 
 class ExecutorProcess:
@@ -50,6 +65,8 @@ class ExecutorProcess:
         self.requests = RequestServer()
         self.last_used_at = time.monotonic()
         self.run_count = 0
+        self.sums: dict[int, HeldPartial] = {}  # By the `run_count` after the run that has given each.
+        self.is_readable = False  # The kernel lets the daemon read its memory.
         self.libraries: set[str] = set()  # Shared with the launcher, which preloads them for similar code.
         self.is_killed = self.is_stopped = self.awaits_console = False
         self.was_stopped = False  # During the current run.
@@ -60,7 +77,7 @@ class ExecutorProcess:
         self._pid: int | None = None
         self._is_reaped = self._is_transferring = False
         self._child_bytes = self._memory_file_bytes = 0
-        self._cpu_seconds = self._contention_seconds = 0.0
+        self._cpu_seconds = self._scanned_cpu_seconds = self.contention_seconds = 0.0
         self._shared_memory_descriptor: int | None = None
         self._segment_table_descriptor: int | None = None
         self._child_pids: set[int] = set()
@@ -95,6 +112,21 @@ class ExecutorProcess:
         )
         self._shared_memory_descriptor = await self.channel.receive_descriptor()
         self._segment_table_descriptor = await self.channel.receive_descriptor()
+        try:
+            self.read_memory([(0, 1)], memoryview(bytearray(1)))
+        except OSError as error:  # Only a permitted read fails at its address.
+            self.is_readable = error.errno == errno.EFAULT
+
+    def read_memory(self, ranges: Sequence[tuple[int, int]], target: memoryview) -> None:
+        """May run in another thread."""
+        if self._pid is None or self.is_killed:
+            raise ProcessLookupError("the executor has ended")
+        read_process_memory(self._pid, ranges, target)
+
+    def list_sum_ids(self) -> list[int]:
+        """Return the sums that the executor must keep."""
+        self.sums = {sum_id: item for sum_id, item in self.sums.items() if not item.is_dropped}
+        return list(self.sums)
 
     def prepare_run(self, chunk_count: int) -> None:
         self.status.chunk_limit = chunk_count
@@ -106,7 +138,8 @@ class ExecutorProcess:
         """Send `spec` without the credentials in its URLs, which only reader processes receive."""
         chunks = [replace(chunk, file=chunk.file.remove_credentials()) for chunk in spec.chunks]
         locations = [item and replace(item, location=strip_credentials(item.location)) for item in spec.locations]
-        await self.channel.send(replace(spec, chunks=chunks, locations=locations))
+        spec = replace(spec, chunks=chunks, locations=locations, sum_ids=self.list_sum_ids(), new_sum_id=self.run_count)
+        await self.channel.send(spec)
 
     async def relay_console(self, read_line: ReadLine | None) -> list[Buffer]:
         """The wait does not count towards `chunk_timeout`. Without `read_line`, the input is at its end."""
@@ -120,7 +153,7 @@ class ExecutorProcess:
         """Only allowed between runs."""
         if not self.is_trimmed and self.memory_bytes > _MAX_UNTRIMMED_BYTES:
             self.is_trimmed = True
-            self.channel.send_hint(protocol.TrimHeap())
+            self.channel.send_hint(protocol.TrimHeap(self.list_sum_ids()))
 
     def measure_memory(self) -> int:
         """Update and return `memory_bytes`: what the executor and its children have allocated since the fork."""
@@ -137,12 +170,16 @@ class ExecutorProcess:
             self.memory_bytes = max(0, memory.anonymous_bytes - self.template_bytes) + shared_bytes + self._child_bytes
         return self.memory_bytes
 
-    def scan_resources(self, pids_by_group: Mapping[int, list[int]]) -> None:
+    def needs_scan(self) -> bool:
+        """An executor without children cannot have allocated anything unless it has used CPU time."""
+        return bool(self._child_pids) or self.measure_cpu_seconds() != self._scanned_cpu_seconds
+
+    def scan_resources(self, table: ProcessTable) -> None:
         """Measure the scratch directory and the child processes. This is slow, and may run in another thread."""
         if self._pid is not None and self.scratch_directory is not None and self.numba_directory is not None:
-            self._child_pids = pids = {*pids_by_group.get(self._pid, ()), *list_descendants(self._pid)}
-            directories = self.scratch_directory, self.numba_directory
-            self.scratch_bytes = sum(measure_disk_usage(directory, self._pid, *pids) for directory in directories)
+            self._scanned_cpu_seconds = self.measure_cpu_seconds()
+            self._child_pids = pids = table.list_descendants(self._pid, self._template.pid)
+            self.scratch_bytes = measure_disk_usage([self.scratch_directory, self.numba_directory], self._pid, *pids)
             self.scan_memory()
 
     def scan_memory(self) -> None:
@@ -165,8 +202,8 @@ class ExecutorProcess:
         """Return the total time without a core, or 0 if the kernel does not count it."""
         if self._pid is not None and not self._is_reaped:
             with suppress(OSError):
-                self._contention_seconds = measure_run_queue_time(self._pid)
-        return self._contention_seconds
+                self.contention_seconds = measure_run_queue_time(self._pid)
+        return self.contention_seconds
 
     def set_stopped(self, is_stopped: bool) -> None:
         if is_stopped != self.is_stopped and not self._is_transferring:
@@ -182,6 +219,8 @@ class ExecutorProcess:
         self.measure_cpu_seconds()
         self.is_killed, self._child_bytes, self._memory_file_bytes = True, 0, 0
         self._send_signal(signal.SIGKILL)
+        while self.sums:
+            self.sums.popitem()[1].mark_lost()
         for descriptor in (self._shared_memory_descriptor, self._segment_table_descriptor):
             if descriptor is not None:
                 os.close(descriptor)

@@ -29,6 +29,7 @@ class RunState:
         self.reservation = Reservation(expected_bytes, self.user)
         self.is_waiting_for_resources = False
         self.has_own_timeout = has_own_timeout
+        self.may_hold = False
         self.find_division: FindDivision | None = None
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))
@@ -68,7 +69,9 @@ class RunState:
         executor.prepare_run(len(self.ranges))
         self.executor = executor
         self._cpu_seconds -= executor.measure_cpu_seconds()
-        self.waiting_seconds[WaitReason.CONTENTION] -= executor.measure_contention_seconds()
+        if executor.run_count == 1:
+            executor.measure_contention_seconds()
+        self.waiting_seconds[WaitReason.CONTENTION] -= executor.contention_seconds
         try:
             yield
         finally:

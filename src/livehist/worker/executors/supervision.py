@@ -21,13 +21,13 @@ from livehist.model.chunks import Chunk
 from livehist.model.queries import ChunkFailure, FailureKind, Usage
 from livehist.model.subchunks import ChunkDivision
 from livehist.model.urls import strip_credentials
-from livehist.outputs.nodes.parts import MAX_PART_COUNT
 from livehist.outputs.partial import Partial
 from livehist.tasks import run_in_thread_if_large
+from livehist.worker.executors.held_sums import ExecutorSum, SumSettings, validate_splits
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.processes import ExecutorProcess
 from livehist.worker.executors.shares import Termination
-from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES, TransferLimit
+from livehist.worker.executors.transfer_limit import MIN_LIMITED_BYTES
 
 _CHECK_INTERVAL_SECONDS = 0.25
 _EXIT_CODE_TIMEOUT_SECONDS = 1.0
@@ -54,12 +54,12 @@ class RunSupervisor:
         executor: ExecutorProcess,
         spec: RunSpec,
         settings: TemplateSettings,
-        transfer_limit: TransferLimit,
+        sum_settings: SumSettings,
         find_division: FindDivision | None = None,
     ) -> None:
         self.termination: Termination | None = None
         self.has_analysis_raised = False
-        self._transfer_limit = transfer_limit
+        self._sum_settings = sum_settings
         self._executor = executor
         self._spec = spec
         self._settings = settings
@@ -127,7 +127,8 @@ class RunSupervisor:
             if size < MIN_LIMITED_BYTES:
                 return report, await self._executor.channel.receive_bytes(size)
             self._timer.cancel()  # The wait for other transfers does not count towards `chunk_timeout`.
-            return report, await self._transfer_limit.run_transfer(size, lambda: self._receive_large_payload(size))
+            transfer_limit = self._sum_settings.transfer_limit
+            return report, await transfer_limit.run_transfer(size, lambda: self._receive_large_payload(size))
         finally:
             self._timer.cancel()
 
@@ -192,14 +193,13 @@ class RunSupervisor:
         self._executor.libraries.update(MODULES_BY_LIBRARY.keys() & report.libraries)
         partial = await run_in_thread_if_large(len(payload), Partial.decode, payload) if payload else None
         replicas = {chunk.index: chunk.file.replicas[0] for chunk in self._spec.chunks}
-        coverage = BitMap() if partial is None else partial.coverage
-        if not coverage.issubset(BitMap(replicas)) or (partial is not None and not coverage):
+        coverage = outputs.coverage if (outputs := partial or report.held) else BitMap()
+        if not coverage.issubset(BitMap(replicas)) or (outputs and not coverage):
             raise ProtocolError("the partial's coverage is empty or has chunks outside the run")
-        splits = {} if partial is None else partial.splits
-        for chunk in self._spec.chunks:
-            boundaries = [chunk.start, *splits.get(chunk.index, ()), chunk.stop]
-            if boundaries != sorted(boundaries) or len(boundaries) > MAX_PART_COUNT:
-                raise ProtocolError(f"the splits of chunk {chunk.index} are malformed")
+        if report.held and (partial or report.failures or not self._spec.max_held_bytes):
+            raise ProtocolError("the run's partial cannot stay in the executor")
+        if partial is not None:
+            validate_splits(partial, self._spec.chunks)
         for index, failure in enumerate(report.failures):
             replica = replicas.pop(failure.chunk_index, None)
             if replica is None or failure.chunk_index in coverage:
@@ -218,4 +218,6 @@ class RunSupervisor:
         self.has_analysis_raised = any(item.kind in (FailureKind.USER, FailureKind.SKIPPED) for item in report.failures)
         result = RunResult(partial, report.failures, report.usage, column_names=report.column_names)
         result.division, result.call_cost, result.profile = report.division, report.call_cost, report.profile
+        if report.held and not self._executor.is_killed:
+            result.held = ExecutorSum(self._executor, self._spec.chunks, report.held, self._sum_settings)
         return result
