@@ -49,7 +49,7 @@ def tune_worker():
     tune_garbage_collector()
 
 
-def start_coffea(stack, core_count, **runner_options):
+def start_dask(stack, core_count):
     os.environ["MALLOC_MMAP_THRESHOLD_"] = "1000000000"
     stack.enter_context(dask.config.set(_DASK_CONFIG))
     cluster = distributed.LocalCluster(
@@ -62,6 +62,11 @@ def start_coffea(stack, core_count, **runner_options):
     )
     client = stack.enter_context(distributed.Client(stack.enter_context(cluster)))
     client.run(tune_worker)
+    return client
+
+
+def start_coffea(stack, core_count, **runner_options):
+    client = start_dask(stack, core_count)
     runner = processor.Runner(processor.DaskExecutor(client=client, status=False, compression=None), **runner_options)
     options = {"uproot_options": {"handler": uproot.MemmapSource}, "iteritems_options": {"filter_name": BRANCH_FILTER}}
     return partial(runner, treename="Events", **options)

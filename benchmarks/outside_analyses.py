@@ -1,6 +1,11 @@
-"""A public coffea processor on a TLS cluster, and on coffea's futures and Dask executors, over generated files."""
+"""A public coffea processor on a TLS cluster, and on coffea's futures and Dask executors, over generated files.
+
+Every run is a new process with a new function. livehist's cluster and Dask's keep running between them.
+"""
 
 import argparse
+import os
+import pickle
 import subprocess
 import sys
 import tempfile
@@ -10,10 +15,11 @@ import warnings
 from collections.abc import Mapping, Set
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
-from functools import partial
 from pathlib import Path
 
 import boost_histogram
+import cloudpickle
+import distributed
 import loky
 import numpy as np
 import uproot
@@ -21,15 +27,18 @@ from coffea import processor
 from coffea.nanoevents import NanoAODSchema
 
 import livehist
-from benchmarks.coffea_runner import start_coffea, tune_worker
+from benchmarks.coffea_runner import start_dask, tune_worker
 from benchmarks.outside_processors import LOADERS
+from benchmarks.processes import REPOSITORY_DIRECTORY
 from benchmarks.reference import iter_differences
-from benchmarks.timing import format_times, time_call
+from benchmarks.timing import format_times
 from livehist.client.settings import read_settings
 from livehist.deploy.ports import PortReservations
 from livehist.transport.addresses import split_address
 
 REQUIRED_FIELDS = ("pt", "eta", "phi", "mass", "charge", "x", "y", "z")
+PEERS = ("futures", "dask")
+TASK_OPTION = "--task"
 IDLE_SECONDS = 20  # The engines finish starting before the first run.
 TOPOLOGY = """
 state_directory = "state"
@@ -57,7 +66,7 @@ def generate_files(write_file, directory, compression, file_count, event_count, 
 
 
 def start_tls_cluster(stack, core_count, directory):
-    """Return the client of an ordinary user of a cluster with two workers."""
+    """Return the arguments of `connect` for an ordinary user of a cluster with two workers."""
     root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     ports = stack.enter_context(closing(PortReservations(root / "addresses.toml")))
     host = split_address(ports.reserve_permanent_address("host"))[0]
@@ -75,16 +84,7 @@ def start_tls_cluster(stack, core_count, directory):
     stack.callback(run_command, "down")
     settings = read_settings(root / "config/client.toml")
     with livehist.connect(settings.url, settings.token, settings.ca_file) as client:
-        return stack.enter_context(livehist.connect(settings.url, client.create_token("analyst"), settings.ca_file))
-
-
-def start_futures(stack, core_count, **runner_options):
-    """The pool lasts for all runs, so its processes keep their modules and loaded corrections."""
-    pool = stack.enter_context(ProcessPoolExecutor(core_count, initializer=tune_worker))
-    pool.submit(tune_worker).result()  # Forks before the other engines start threads.
-    executor = processor.FuturesExecutor(pool=pool, workers=core_count, status=False, compression=None)
-    runner = processor.Runner(executor, **runner_options)
-    return partial(runner, treename="Events", uproot_options={"handler": uproot.MemmapSource})
+        return {"url": settings.url, "token": client.create_token("analyst"), "ca_file": settings.ca_file}
 
 
 def edit_analysis(analysis):
@@ -119,52 +119,89 @@ def normalize_outputs(value):
     return sorted(value) if isinstance(value, Set) else value
 
 
+def run_engine(task):
+    """Return the seconds of one call with its connection or its pool, the outputs, and livehist's metrics."""
+    analysis = LOADERS[task["analysis"]](task["checkout"])
+    fileset = {analysis.dataset: {"files": task["paths"], "metadata": analysis.metadata}}
+    function, options = edit_analysis(analysis.processor), {"chunksize": task["chunksize"], "schema": analysis.schema}
+    started_at, metrics = time.perf_counter(), None
+    with ExitStack() as stack:
+        if task["engine"] == "livehist":
+            client = stack.enter_context(livehist.connect(**task["settings"]))
+            runner = livehist.coffea.Runner(client, savemetrics=True, files=analysis.files, **options)
+            outputs, metrics = runner(fileset, function)
+        else:
+            if task["engine"] == "dask":
+                client = stack.enter_context(distributed.Client(task["dask_address"]))
+                executor = processor.DaskExecutor(client=client, status=False, compression=None)
+            else:
+                pool = stack.enter_context(ProcessPoolExecutor(task["core_count"], initializer=tune_worker))
+                executor = processor.FuturesExecutor(
+                    pool=pool, workers=task["core_count"], status=False, compression=None
+                )
+            # The other files have only the branches that are needed.
+            filters = {"filter_name": build_branch_filter(task["columns"])} if analysis.schema is NanoAODSchema else {}
+            outputs = processor.Runner(executor, **options)(
+                fileset,
+                function,
+                treename="Events",
+                uproot_options={"handler": uproot.MemmapSource},
+                iteritems_options=filters,
+            )
+        return time.perf_counter() - started_at, normalize_outputs(outputs), metrics
+
+
+def run_in_new_process(task):
+    environment = {name: value for name, value in os.environ.items() if name != "PYTHONHASHSEED"}
+    with tempfile.NamedTemporaryFile() as file:
+        Path(file.name).write_bytes(pickle.dumps(task))
+        command = [sys.executable, "-m", "benchmarks.outside_analyses", TASK_OPTION, file.name]
+        subprocess.run(command, cwd=REPOSITORY_DIRECTORY, env=environment, stdout=subprocess.DEVNULL, check=True)
+        return pickle.loads(file.read())
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("analysis", choices=LOADERS)
     parser.add_argument("checkout", type=Path, help="the analysis' repository; see outside_processors.py")
     parser.add_argument("directory", type=Path, help="where missing files are generated")
     parser.add_argument("--compression", choices=["zstd", "lzma"], default="zstd")
-    parser.add_argument("--file-count", type=int, default=12)
+    parser.add_argument("--file-count", type=int, default=8)
     parser.add_argument("--event-count", type=int, default=100_000, help="per file and per chunk")
-    parser.add_argument("--core-count", type=int, default=6, help="an even number")
+    parser.add_argument("--core-count", type=int, default=4, help="an even number")
     parser.add_argument("--run-count", type=int, default=3, help="after the first run")
+    parser.add_argument("--peers", nargs="+", choices=PEERS, default=PEERS)
     arguments = parser.parse_args()
     directory, core_count, event_count = arguments.directory.resolve(), arguments.core_count, arguments.event_count
-    analysis = LOADERS[arguments.analysis](arguments.checkout.resolve())
+    task = {"analysis": arguments.analysis, "checkout": arguments.checkout.resolve()}
+    analysis = LOADERS[arguments.analysis](task["checkout"])  # Dask's workers inherit its directory and `sys.path`.
     paths = generate_files(
         analysis.write_file, directory, arguments.compression, arguments.file_count, event_count, core_count
     )
-    fileset = {analysis.dataset: {"files": paths, "metadata": analysis.metadata}}
-    options = {"chunksize": event_count, "schema": analysis.schema}
-    times = {"livehist": [], "futures": [], "dask": []}
-    differences = set()
-    is_nanoaod = analysis.schema is NanoAODSchema  # The other files have only the branches that are needed.
+    task |= {"paths": paths, "chunksize": event_count, "core_count": core_count}
+    times, differences = {name: [] for name in ("livehist", *arguments.peers)}, set()
     with ExitStack() as stack:
-        peers = {
-            "futures": start_futures(stack, core_count, **options),
-            "dask": start_coffea(stack, core_count, **options),
-        }
-        client = start_tls_cluster(stack, core_count, directory)
-        run_livehist = livehist.coffea.Runner(client, savemetrics=True, files=analysis.files, **options)
+        task["settings"] = start_tls_cluster(stack, core_count, directory)
+        if "dask" in times:
+            task["dask_address"] = start_dask(stack, core_count).scheduler.address
         time.sleep(IDLE_SECONDS)
         for _ in range(1 + arguments.run_count):
-            seconds, (outputs, metrics) = time_call(run_livehist, fileset, edit_analysis(analysis.processor))
+            seconds, outputs, metrics = run_in_new_process(task | {"engine": "livehist"})
             times["livehist"].append(seconds)
-            filters = {"filter_name": build_branch_filter(metrics["columns"])} if is_nanoaod else {}
-            for name, run_peer in peers.items():
-                seconds, expected = time_call(
-                    run_peer, fileset, edit_analysis(analysis.processor), iteritems_options=filters
-                )
+            for name in arguments.peers:
+                seconds, expected, _ = run_in_new_process(task | {"engine": name, "columns": metrics["columns"]})
                 times[name].append(seconds)
-                differences.update(iter_differences(normalize_outputs(outputs), normalize_outputs(expected)))
+                differences.update(iter_differences(outputs, expected))
             print(*(f"{name} {values[-1]:.2f} s" for name, values in times.items()), sep=", ", flush=True)
     for name, (first, *others) in times.items():
         print(f"{name:9} first {first:.2f} s, then {format_times(others)}")
-    first, *others = np.minimum(times["futures"], times["dask"]) / times["livehist"]
+    first, *others = np.min([times[name] for name in arguments.peers], axis=0) / times["livehist"]
     print(f"ratio     first {first:.2f}, then {np.median(others):.2f} ({min(others):.2f} to {max(others):.2f})")
     sys.exit("\n".join(sorted(differences)) or 0)
 
 
-if __name__ == "__main__":
+if __name__ == "__main__" and sys.argv[1:2] == [TASK_OPTION]:
+    task_path = Path(sys.argv[2])
+    task_path.write_bytes(cloudpickle.dumps(run_engine(pickle.loads(task_path.read_bytes()))))
+elif __name__ == "__main__":
     main()
