@@ -15,7 +15,8 @@ from benchmarks.engines.launcher import TUNING_VARIABLES
 from livehist.events.files import describe_file
 from livehist.events.reader import EventReader, warm_up
 from livehist.events.sources import open_source
-from livehist.model.chunks import DEFAULT_CHUNK_SIZE, split_file
+from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.plan_rows import split_file
 
 FILE_COUNT = 16
 SCAN_NAMES = ["MET_pt", "Jet_pt", "Jet_eta"]

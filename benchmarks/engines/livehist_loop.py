@@ -13,7 +13,7 @@ from livehist.events.listing import join_location
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from livehist.fast_awkward.patches import install_fast_paths
-from livehist.model.chunks import split_file
+from livehist.model.plan_rows import split_file
 
 _get_reader = functools.cache(EventReader)
 _next_file_index = multiprocessing.get_context("fork").Value("q")

@@ -4,9 +4,8 @@ import json
 import re
 from collections import defaultdict
 
-from livehist.model.codec import decode
+from livehist.catalog.manifest_codec import decode_manifest
 from livehist.model.derived import DERIVED_ROOT_PREFIX, list_part_files
-from livehist.model.files import Manifest
 from livehist.model.queries import Status
 from tests.simulation.divisions import list_all_chunks
 from tests.simulation.kernel import Violation
@@ -61,7 +60,7 @@ class DerivedChecker:
     def record_dataset(self, query, manifest_content):
         is_known = query.id in self._dataset_files_by_query_id
         self._world.counts["data set relocated" if is_known else "data set published"] += 1
-        files = decode(manifest_content, Manifest).files
+        files = list(decode_manifest("", manifest_content))
         self._check_files(files, query.plan.list_ranges(query.plan.all_chunks), f"the data set of {query.id}")
         if not is_known and (lost := self._lost_names.intersection(file.name for file in files)):
             raise Violation("P2", f"the data set of {query.id} has {min(lost)}, which has had no copy since its commit")

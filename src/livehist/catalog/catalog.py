@@ -138,7 +138,7 @@ class Catalog:
         return current is not None and current.patterns_blob == entry.patterns_blob
 
     async def get_manifest(self, blob: str) -> Manifest:
-        return (await self.manifests.load_manifest(blob)).manifest
+        return await self.manifests.decode_files(blob)
 
     async def add_dataset(
         self,

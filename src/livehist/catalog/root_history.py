@@ -96,7 +96,7 @@ class RootHistory:
         return names
 
     async def _load_files(self, info: DatasetInfo) -> list[FileRecord]:
-        return (await self._manifests.load_manifest(info.manifest_blob)).manifest.files
+        return (await self._manifests.decode_files(info.manifest_blob)).files
 
     async def _iter_datasets(self) -> AsyncIterator[tuple[DatasetInfo, dict[_Directory, str]]]:
         infos = [entry.info for entry in self._list_entries() if entry.info.origin is None]

@@ -41,7 +41,7 @@ from livehist.environment.requirements import RequirementsArgument
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, UnavailableError
 from livehist.model import client_messages as messages
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
-from livehist.model.chunks import FIXED_CHUNKS_PLAN_VERSION, PLAN_VERSION, SPLIT_VERSION
+from livehist.model.chunks import PLAN_VERSION, SPLIT_VERSION
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived_messages import ShareDataset
 from livehist.model.derived_values import SelectedEntries
@@ -49,6 +49,7 @@ from livehist.model.files import DatasetInfo, FilePattern, FileRecord, Origin
 from livehist.model.html import format_properties, format_table
 from livehist.model.message import Done, Message
 from livehist.model.metadata import decode_metadata
+from livehist.model.plan_rows import FIXED_CHUNKS_PLAN_VERSION
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.model.time_breakdown import GetWorkerUsage, MachineUsage, WorkerUsageReply
@@ -207,7 +208,7 @@ class Client:
         """Scan for `coffea.Runner`, which needs the files before it can build its analysis."""
         resolved = {}
         for name, response in self._scan_datasets(datasets, skips_unreadable).items():
-            files = self._plans.get_manifest(blob := _get_manifest_blob(response)).files
+            files = list(self._plans.get_manifest(blob := _get_manifest_blob(response)))
             resolution = decode(response.payload, messages.Resolution)
             resolved[name] = ResolvedFiles(blob, files, resolution, datasets[name].metadata)
         return resolved
@@ -229,12 +230,12 @@ class Client:
 
     def list_files(self, name: str) -> list[FileRecord]:
         """Return the files of data set `name`, with their replicas, in sequential order."""
-        return list(self._plans.get_manifest(self.get_dataset(name).manifest_blob).files)
+        return list(self._plans.get_manifest(self.get_dataset(name).manifest_blob))
 
     def download_dataset(self, name: str, output_directory: str | os.PathLike[str]) -> list[Path]:
         """Copy the files that a query wrote for the data set `name`. Return their paths, in sequential order."""
         _get_origin(info := self.get_dataset(name))
-        files = self._plans.get_manifest(info.manifest_blob).files
+        files = list(self._plans.get_manifest(info.manifest_blob))
         return download_files(self._connection, info.name, files, output_directory, is_published=True)
 
     def list_source_ranges(self, name: str) -> list[EventRange]:

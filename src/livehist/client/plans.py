@@ -4,15 +4,15 @@ import threading
 
 from cachetools import LRUCache, cached
 
+from livehist.catalog.manifest_codec import decode_manifest
 from livehist.client.connection import LeaderConnection
 from livehist.model.chunks import ChunkPlan
 from livehist.model.client_messages import GetManifest
-from livehist.model.codec import decode
-from livehist.model.files import Manifest
+from livehist.model.file_table import FileTable
 from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo
 
-MAX_CACHED_FILES = 500_000
+MAX_CACHED_FILES = 2_000_000
 MAX_CACHED_CHUNKS = 1_000_000
 ENTRY_OVERHEAD = 100  # In files or chunks. It bounds the number of small entries.
 
@@ -22,7 +22,7 @@ class PlanCache:
 
     def __init__(self, connection: LeaderConnection) -> None:
         self._connection = connection
-        manifests = LRUCache[object, Manifest](MAX_CACHED_FILES, lambda item: len(item.files) + ENTRY_OVERHEAD)
+        manifests = LRUCache[object, FileTable](MAX_CACHED_FILES, lambda item: len(item) + ENTRY_OVERHEAD)
         plans = LRUCache[object, ChunkPlan](MAX_CACHED_CHUNKS, lambda item: item.count_items() + ENTRY_OVERHEAD)
         self.get_manifest = cached(manifests, condition=threading.Condition())(self._fetch_manifest)
         self.load_plan = cached(plans, condition=threading.Condition())(self._build_plan)
@@ -30,8 +30,8 @@ class PlanCache:
     def get_plan(self, info: QueryInfo) -> ChunkPlan:
         return self.load_plan(PlanKey.from_query(info.datasets, info.options))
 
-    def _fetch_manifest(self, blob: str) -> Manifest:
-        return decode(self._connection.call(GetManifest(blob)).payload, Manifest)
+    def _fetch_manifest(self, blob: str) -> FileTable:
+        return decode_manifest(blob, self._connection.call(GetManifest(blob)).payload)
 
     def _build_plan(self, key: PlanKey) -> ChunkPlan:
         return key.build_plan(list(map(self.get_manifest, key.manifest_blobs)))

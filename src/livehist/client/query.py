@@ -210,9 +210,7 @@ class Query:
 
     def list_files(self) -> dict[str, list[FileRecord]]:
         """Return the files of each data set, as of the submission."""
-        return {
-            item.name: list(self._plans.get_manifest(item.manifest_blob).files) for item in self.get_info().datasets
-        }
+        return {item.name: list(self._plans.get_manifest(item.manifest_blob)) for item in self.get_info().datasets}
 
     def list_unreadable_ranges(self) -> list[MissingRange]:
         """Return the ranges for which the running query waits, because none of their replicas can be read."""

@@ -51,6 +51,7 @@ MANIFEST_FORMAT_VERSION = 3
 class _Manifest(Manifest, frozen=True):
     """Only a skim has `input_names`. `joint_query_ids` are the runs of several inputs that link it to siblings."""
 
+    format_version: int = 1
     sources: list[SourceFile] = []
     skims: list[SkimSource] = []
     query_id: str = ""

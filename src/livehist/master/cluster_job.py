@@ -8,7 +8,8 @@ from pyroaring import BitMap
 from livehist.master.availability import Availability
 from livehist.master.job_times import JobTimes
 from livehist.master.startup_errors import StartupErrors
-from livehist.model.chunks import MAX_CHUNK_COUNT, ChunkPlan
+from livehist.model.chunks import ChunkPlan
+from livehist.model.plan_rows import MAX_CHUNK_COUNT
 from livehist.model.queries import Job, Usage
 from livehist.model.subchunks import Division, find_division, select_descendants, select_subchunks
 from livehist.scheduling.deliveries import DeliveryTimes

@@ -1,16 +1,15 @@
 """The division of a query's files into chunks. It depends only on the files and the query's options."""
 
+import array
 import bisect
 import contextlib
 import copy
-import hashlib
+import functools
 import itertools
-import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
-from operator import attrgetter
-from typing import Self
+from operator import itemgetter
+from typing import Any, Self
 
 import numpy as np
 from msgspec import Struct
@@ -18,26 +17,39 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from livehist.errors import InvalidRequestError
+from livehist.migrations.model import convert_pickled_plan
 from livehist.model.entries import (
-    MAX_ENTRY_COUNT,
-    NO_ENTRIES,
     encode_entries,
-    find_shared_files,
-    list_entries,
     list_ranges,
     slice_entries,
 )
+from livehist.model.file_table import (
+    HAS_ENTRIES,
+    HAS_FRIENDS,
+    FileTable,
+    decode_records,
+    find_shared_table_files,
+    join_records,
+)
 from livehist.model.files import FileRecord
-from livehist.model.joined_files import is_joined, join_small_files, list_file_ranges
-from livehist.model.partitions import PartitionTypes, infer_partition_types
+from livehist.model.joined_files import is_joined, list_file_ranges
+from livehist.model.partitions import PartitionTypes
+from livehist.model.plan_rows import (
+    HAS_MOMENTS,
+    IS_CUT,
+    IS_PROBED,
+    DatasetProperties,
+    add_empty_files,
+    apply_selections,
+    check_chunk_count,
+    compact_table,
+    count_first_events,
+    order_chunks,
+    select_chunks,
+)
 from livehist.model.sampling import (
-    MIN_SAMPLE_CHUNK_COUNT,
     Integers,
-    compute_positions,
-    count_sampled_events,
-    sample_chunks,
-    sample_events,
+    argsort_stably,
 )
 from livehist.model.subchunks import (
     MAX_DEPTH,
@@ -55,17 +67,16 @@ from livehist.model.subchunks import (
 )
 
 DEFAULT_CHUNK_SIZE = 100_000
-MAX_CHUNK_COUNT = 5_000_000
 # Version 1 shuffles whole files, without regard to their data sets. Up to 2, a sample is spread by chunks, not events.
 # Up to 4, ranks are consecutive, so chunks cannot be divided. Up to 5, a sample does not take whole chunks.
 PLAN_VERSION = 6
 FIRST_DIVISIBLE_PLAN_VERSION = 5
-FIXED_CHUNKS_PLAN_VERSION = 3  # Like version 4, but the submitter has chosen each file's boundaries as its chunks.
 # The rule of `livehist.executor.splitting`, which also limits a call's bytes in a divisible plan. Version 0 splits a
 # chunk only to fit in memory or in `chunk_timeout`.
 SPLIT_VERSION = 1
 MAX_CALL_BYTES = 192 << 20  # Compressed, of the columns that the analysis reads.
-MOMENT_CHUNKS_PER_DATASET = 64
+MAX_SLICE_LENGTH = 10_000
+MIN_USED_FRACTION = 0.05  # A plan with fewer chunks per file copies their records, so that it pins no large manifest.
 
 
 class Chunk(Struct, frozen=True, array_like=True, gc=False):
@@ -162,105 +173,6 @@ def _add_cluster_boundaries(chunk: Chunk) -> Chunk:
     return replace(chunk, cluster_boundaries=_slice_boundaries(chunk.file.cluster_boundaries, chunk.start, chunk.stop))
 
 
-def split_file(file: FileRecord, chunk_size: int) -> Iterator[tuple[int, int]]:
-    """Yield ranges of at most `chunk_size` entries: runs of whole clusters, or equal parts of a larger cluster."""
-    start = 0
-    for cluster_start, cluster_stop in itertools.pairwise(file.cluster_boundaries):
-        if cluster_stop - start <= chunk_size:
-            continue
-        if start < cluster_start:
-            yield start, cluster_start
-            start = cluster_start
-        if (length := cluster_stop - start) > chunk_size:
-            part_count = math.ceil(length / chunk_size)
-            for part in range(part_count):
-                yield start + length * part // part_count, start + length * (part + 1) // part_count
-            start = cluster_stop
-    if start < file.entry_count:
-        yield start, file.entry_count
-
-
-def _select_files(
-    files: Sequence[FileRecord], max_events: int | None, fraction: float | None
-) -> tuple[list[FileRecord], list[int]]:
-    """Return the files with a data set's first events, up to the lower of the two limits, and their event counts."""
-    files = sorted(files, key=attrgetter("name"))
-    entry_counts = np.array([file.entry_count for file in files], np.int64)
-    limit = int(entry_counts.sum())
-    if fraction is not None:
-        limit = max(1, round(limit * fraction))
-    if max_events is not None:
-        limit = min(limit, max_events)
-    event_counts = np.diff(np.minimum(entry_counts.cumsum(), limit), prepend=0).tolist()
-    return list(itertools.compress(files, event_counts)), list(filter(None, event_counts))
-
-
-def _sample_files(files: Sequence[FileRecord], fraction: float) -> list[FileRecord]:
-    """Return `fraction` of `files`, evenly spaced in the order of their names."""
-    is_selected = np.diff(np.round(np.arange(len(files) + 1) * fraction))
-    return list(itertools.compress(sorted(files, key=attrgetter("name")), is_selected))
-
-
-def _check_chunk_count(chunk_count: int, chunk_size: int) -> None:
-    if chunk_count > MAX_CHUNK_COUNT:
-        raise InvalidRequestError(f"chunk_size={chunk_size} gives more than {MAX_CHUNK_COUNT} chunks")
-
-
-def _split_files(
-    files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int, has_fixed_chunks: bool
-) -> Integers:
-    """Return a row (index in `files`, start, stop) for each chunk, in sequential order."""
-
-    def iter_rows(file_index: int) -> Iterator[tuple[int, int, int]]:
-        file = files[file_index]
-        for start, stop in (
-            itertools.pairwise(file.cluster_boundaries) if has_fixed_chunks else split_file(file, chunk_size)
-        ):
-            if stop >= event_counts[file_index]:
-                yield file_index, start, event_counts[file_index]
-                return
-            yield file_index, start, stop
-
-    rows = np.zeros((len(files), 3), np.int64)
-    rows[:, 0], rows[:, 2] = np.arange(len(files)), event_counts
-    is_split = np.array([has_fixed_chunks or file.entry_count > chunk_size for file in files], bool)
-    parts = itertools.chain.from_iterable(map(iter_rows, np.flatnonzero(is_split).tolist()))
-    values = np.fromiter(itertools.chain.from_iterable(itertools.islice(parts, MAX_CHUNK_COUNT + 1)), np.int64)
-    rows = np.concatenate([rows[~is_split], values.reshape(-1, 3)])
-    _check_chunk_count(len(rows), chunk_size)
-    return rows[np.argsort(rows[:, 0], kind="stable")]
-
-
-def _select_chunks(
-    files: Sequence[FileRecord], event_counts: Sequence[int], chunk_size: int, sample: float | None, version: int
-) -> tuple[Integers, Integers]:
-    """Return the rows of `_split_files` that `sample` keeps, and the one among them that is cut, if any."""
-    rows = _split_files(files, event_counts, chunk_size, version == FIXED_CHUNKS_PLAN_VERSION)
-    if sample is None or not files:
-        return rows, rows[-1:] if version > 5 and files and event_counts[-1] < files[-1].entry_count else rows[:0]
-    if version > 5 and (counts := count_sampled_events(sizes := rows[:, 2] - rows[:, 1], sample)) is not None:
-        rows[:, 2] = rows[:, 1] + counts
-        return rows[counts > 0], rows[(counts > 0) & (counts < sizes)]
-    size = min(chunk_size, math.ceil(sum(event_counts) / MIN_SAMPLE_CHUNK_COUNT))
-    rows = _split_files(files, event_counts, size, version == FIXED_CHUNKS_PLAN_VERSION)
-    return (sample_chunks if version <= 2 else sample_events)(rows, sample), rows[:0]
-
-
-def _apply_selections(rows: Integers, files: Sequence[FileRecord]) -> Integers:
-    """Append each chunk's event count to its row. Narrow chunks to their selected entries, and drop the empty ones."""
-    rows = np.column_stack([rows, rows[:, 2] - rows[:, 1]])
-    for file_index in [index for index, file in enumerate(files) if file.entries]:
-        entries = list_entries(files[file_index].entries, 0, MAX_ENTRY_COUNT)
-        file_rows = rows[slice(*(bisect.bisect_left(rows[:, 0], value) for value in (file_index, file_index + 1)))]
-        first, end = entries.searchsorted(file_rows[:, 1:3]).T
-        file_rows[:, 1:] = np.column_stack([entries.take(first, mode="clip"), entries[end - 1] + 1, end - first])
-    return rows[np.flatnonzero(rows[:, 3])]
-
-
-def _count_selected_events(file: FileRecord) -> int:
-    return len(BitMap.deserialize(file.entries)) if file.entries else file.entry_count
-
-
 def _narrow_file(file: FileRecord, start: int, stop: int) -> FileRecord:
     """Keep only the friends and selected entries that the chunk [start, stop) needs. An empty file needs all."""
     friends = tuple(part for part in file.friends if not stop or (part.start < stop and start < part.stop))
@@ -275,12 +187,61 @@ def _list_named_ranges(file: FileRecord, start: int, stop: int) -> list[tuple[st
     return [(file.name, *item) for item in list_ranges(file.entries, start, stop)]
 
 
-def _hash_names(files: Iterable[FileRecord]) -> NDArray[np.uint64]:
-    create_hasher, digests = hashlib.blake2s(digest_size=8).copy, bytearray()  # `copy` is faster than the constructor.
-    for file in files:
-        (hasher := create_hasher()).update(file.name.encode())
-        digests += hasher.digest()
-    return np.frombuffer(digests, ">u8").astype(np.uint64)
+class PlanSlice(Struct, array_like=True):
+    """Undivided chunks as columns, which cost far less to select and to encode than `Chunk` objects.
+
+    `file_positions` index `records`, an encoded list of `FileRecord`s, and `dataset_numbers` index `datasets`.
+    """
+
+    indexes: BitMap
+    ranks: list[int]
+    starts: list[int]
+    stops: list[int]
+    flags: list[int]
+    file_positions: list[int]
+    records: bytes
+    dataset_numbers: list[int]
+    datasets: dict[int, DatasetProperties]
+
+    def build_chunks(self) -> list[Chunk]:
+        files = decode_records(self.records)
+        columns = self.indexes, self.ranks, self.starts, self.stops, self.flags
+        return list(
+            map(
+                _build_chunk,
+                *columns,
+                map(files.__getitem__, self.file_positions),
+                map(self.datasets.__getitem__, self.dataset_numbers),
+            )
+        )
+
+
+def _build_chunk(
+    index: int, rank: int, start: int, stop: int, flags: int, file: FileRecord, dataset: DatasetProperties
+) -> Chunk:
+    chunk = Chunk(
+        index,
+        rank,
+        dataset.name,
+        _narrow_file(file, start, stop) if file.friends or file.entries else file,
+        start,
+        stop,
+        flags & HAS_MOMENTS > 0,
+        dataset.omits_empty_files,
+        dataset.partition_types,
+        dataset.empty_file_share,
+        flags & IS_PROBED > 0,
+        is_cut=flags & IS_CUT > 0,
+    )
+    return _add_cluster_boundaries(chunk) if file.size > MAX_CALL_BYTES or file.friends else chunk
+
+
+def _group_indexes(indexes: NDArray[Any], keys: NDArray[Any], key_count: int) -> list[BitMap]:
+    """Return the `indexes` that have each of the `keys` below `key_count`."""
+    keys = keys.astype(np.min_scalar_type(key_count))  # Short keys have a radix sort.
+    ordered = array.array("I", indexes[np.argsort(keys, kind="stable")].astype(np.uint32).tobytes())
+    limits = itertools.accumulate(np.bincount(keys, minlength=key_count).tolist(), initial=0)
+    return [BitMap(ordered[start:stop]) for start, stop in itertools.pairwise(limits)]
 
 
 class _SubchunkRows:
@@ -310,12 +271,12 @@ class ChunkPlan:
     With `join_files`, a chunk may have several small files.
 
     A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand. Its methods
-    also accept the indexes of subchunks.
+    also accept the indexes of subchunks. Unless it `has_plain_records`, a chunk needs only a part of its file's record.
     """
 
     def __init__(
         self,
-        files_by_dataset: Mapping[str, Sequence[FileRecord]],
+        files_by_dataset: Mapping[str, Sequence[FileRecord] | FileTable],
         chunk_size: int = DEFAULT_CHUNK_SIZE,
         max_events: int | None = None,
         fraction: float | None = None,
@@ -324,53 +285,55 @@ class ChunkPlan:
         empty_files: bool = False,
         join_files: bool = False,
     ) -> None:
-        self.shared_files = find_shared_files(files_by_dataset)  # Includes those of which no entry is read.
-        self._partition_types = {name: infer_partition_types(files) for name, files in files_by_dataset.items()}
-        files_by_dataset = {
-            name: [file for file in files if file.entries != NO_ENTRIES] for name, files in files_by_dataset.items()
+        tables = {
+            name: files if isinstance(files, FileTable) else FileTable.from_files(files)
+            for name, files in sorted(files_by_dataset.items(), key=itemgetter(0))
         }
-        self._dataset_names = sorted(files_by_dataset)
-        self._files: list[FileRecord] = []
-        self._datasets: list[str] = []  # One per file.
-        self.dataset_sizes: dict[str, int] = {}  # Event counts without the limits.
-        self._version = version
-        self._empty_file_shares: dict[str, float] = {}
-        self._datasets_with_omissions: set[str] = set()
-        rows_by_dataset, cut_positions = [np.empty((0, 4), np.int64)], list[int]()
-        for name in self._dataset_names:
-            files, counts = _select_files(files_by_dataset[name], max_events, fraction)
-            rows, cut_rows = _select_chunks(files, counts, chunk_size, sample, version)
-            rows = _apply_selections(rows, files)
-            rows = join_small_files(rows, files, chunk_size, MAX_CALL_BYTES) if join_files else rows
+        self.shared_files = find_shared_table_files(tables)  # Includes those of which no entry is read.
+        self.dataset_sizes = {name: table.stored.event_count for name, table in tables.items()}  # Without the limits.
+        self._datasets: list[DatasetProperties] = []
+        self._tables: list[FileTable] = []
+        parts, chunk_count = [(np.empty((0, 4), np.int64), np.empty(0, np.uint8), np.empty(0))], 0
+        for name, table in tables.items():
+            counts = count_first_events(table, max_events, fraction)
+            rows, cut_rows = select_chunks(table, counts, chunk_size, sample, version)
+            rows = apply_selections(rows, table)
+            dataset, empty_rows = add_empty_files(name, table, rows, empty_files, version)
+            rows = np.concatenate([rows, empty_rows]) if len(empty_rows) else rows
             for file_index, start, stop in cut_rows.tolist():
-                is_cut = (rows[:, 0] == file_index) & (start <= rows[:, 1]) & (rows[:, 1] < stop)
-                cut_positions += (np.flatnonzero(is_cut) + sum(map(len, rows_by_dataset))).tolist()
-            rows_by_dataset.append(self._add_dataset(name, files_by_dataset[name], files, rows, empty_files))
-            _check_chunk_count(sum(map(len, rows_by_dataset)), chunk_size)
-        rows, file_hashes = np.concatenate(rows_by_dataset), _hash_names(self._files)
-        if version == 1:
-            self._ranks, has_moments = np.argsort(file_hashes[rows[:, 0]], kind="stable"), np.zeros(len(rows), bool)
-        else:
-            positions = [compute_positions(item, file_hashes) for item in rows_by_dataset]
-            self._ranks = np.argsort(np.concatenate(positions), kind="stable")
-            has_moments = np.concatenate([item <= np.sort(item)[:MOMENT_CHUNKS_PER_DATASET][-1:] for item in positions])
-        self._rows, self._has_moments = rows[self._ranks], (has_moments & (rows[:, 3] > 0))[self._ranks]
-        self._probed_indexes = self._select_probed_chunks()
-        self.cut_chunks = to_bitmap(np.flatnonzero(np.isin(self._ranks, cut_positions)))
+                cut_rows = rows[(rows[:, 0] == file_index) & (start <= rows[:, 1]) & (rows[:, 1] < stop)]
+            if join_files or len(empty_rows) or MIN_USED_FRACTION * len(table) > len(rows):
+                table, rows, cut_rows = compact_table(table, rows, cut_rows, chunk_size * join_files, MAX_CALL_BYTES)
+            check_chunk_count(chunk_count := chunk_count + len(rows), chunk_size)
+            parts.append((rows, *order_chunks(table, rows, cut_rows, version)))
+            self._datasets.append(dataset)
+            self._tables.append(table)
+        rows, flags, keys = (
+            items[1] if len(items) == 2 else np.concatenate(items[bool(tables) :]) for items in zip(*parts, strict=True)
+        )
+        self._ranks = argsort_stably(keys)
+        numbers = np.arange(len(tables), dtype=np.min_scalar_type(len(tables)))
+        self._dataset_numbers = numbers.repeat([len(part[0]) for part in parts[1:]])[self._ranks]
+        self._rows, self._flags = rows.take(self._ranks, axis=0), flags[self._ranks]
+        self._mark_probed_chunks(np.flatnonzero(self._flags & HAS_MOMENTS | (version == 1)))
         self._ranks *= RANKS_PER_CHUNK if version >= FIRST_DIVISIBLE_PLAN_VERSION else 1
         self._subchunk_rows = _SubchunkRows()
-        self._needs_narrowing = any(file.friends or file.entries for file in self._files)
-        self._has_large_files = any(file.size > MAX_CALL_BYTES or file.friends for file in self._files)
         self.all_chunks = BitMap(range(len(rows)))
-        self.chunks_by_replica = self._group_chunks(self.all_chunks, self._get_replicas)
-        self.total_event_count = self.count_events(self.all_chunks)
+        self.cut_chunks = to_bitmap(np.flatnonzero(self._flags & IS_CUT))
+        self.total_event_count = int(rows[:, 3].sum())
 
-    def _select_probed_chunks(self) -> set[int]:
-        """Return the largest of each data set's first chunks, which are those with moments."""
-        candidates = np.flatnonzero(self._has_moments | (self._version == 1))[::-1]
-        candidates = candidates[np.argsort(self._rows[candidates, 3], kind="stable")]
-        datasets = map(self._datasets.__getitem__, self._rows[candidates, 0].tolist())
-        return set(dict(zip(datasets, candidates.tolist(), strict=True)).values())
+    def _mark_probed_chunks(self, candidates: Integers) -> None:
+        """Mark the largest of each data set's `candidates`, and among equal ones the first."""
+        candidates = candidates[np.argsort(-self._rows[candidates, 3], kind="stable")]
+        self._flags[candidates[np.unique(self._dataset_numbers[candidates], return_index=True)[1]]] |= IS_PROBED
+
+    @cached_property
+    def has_plain_records(self) -> bool:
+        return not any((table.flags & (HAS_ENTRIES | HAS_FRIENDS)).any() for table in self._tables)
+
+    @cached_property
+    def chunks_by_replica(self) -> dict[str, BitMap]:
+        return self._group_by_replica(self.all_chunks)
 
     @cached_property
     def chunks(self) -> list[Chunk]:
@@ -390,8 +353,9 @@ class ChunkPlan:
         return len(self._rows)
 
     def group_by_dataset(self, chunks: BitMap) -> dict[str, BitMap]:
-        groups = self._group_chunks(chunks, lambda file_index: (self._datasets[file_index],))
-        return {name: BitMap() for name in self._dataset_names} | groups
+        indexes = to_array(chunks)
+        groups = _group_indexes(indexes, self._dataset_numbers[indexes & PLAN_INDEX_MASK], len(self._datasets))
+        return {dataset.name: group for dataset, group in zip(self._datasets, groups, strict=True)}
 
     def divide_chunks(self, division: Division) -> Self:
         """Return a plan that has the subchunks of `division` instead of its divided chunks."""
@@ -403,7 +367,7 @@ class ChunkPlan:
         plan.all_chunks = (self.all_chunks - division.divided) | division.subchunks
         plan.chunks_by_replica = self.chunks_by_replica | {
             replica: (self.chunks_by_replica[replica] - division.divided) | subchunks
-            for replica, subchunks in self._group_chunks(division.subchunks, self._get_replicas).items()
+            for replica, subchunks in self._group_by_replica(division.subchunks).items()
         }
         return plan
 
@@ -411,31 +375,35 @@ class ChunkPlan:
         """Return the plan's size for a cache."""
         return len(self.all_chunks) + len(self.shared_files)
 
-    def __setstate__(self, state: dict[str, object]) -> None:
-        """The plan in a view that an earlier release has pickled lacks some attributes."""
-        self.shared_files, self._empty_file_shares, self._probed_indexes = frozenset(), {}, set()
-        self._partition_types, self._has_large_files, self.cut_chunks = defaultdict(PartitionTypes), False, BitMap()
-        vars(self).update(state)
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """A view may have been pickled by an earlier release."""
+        vars(self).update(state if "_tables" in state else convert_pickled_plan(state), _subchunk_rows=_SubchunkRows())
+
+    def build_slice(self, indexes: BitMap) -> PlanSlice:
+        """`indexes` are those of undivided chunks."""
+        selection = to_array(indexes)
+        file_indexes, starts, stops = self._rows[selection, :3].T
+        numbers = self._dataset_numbers[selection]
+        _, first_chunks, positions = np.unique(numbers * np.int64(1 << 32) + file_indexes, True, True)
+        tables = map(self._tables.__getitem__, numbers[first_chunks].tolist())
+        return PlanSlice(
+            indexes,
+            self._ranks[selection].tolist(),
+            starts.tolist(),
+            stops.tolist(),
+            self._flags[selection].tolist(),
+            positions.tolist(),
+            join_records(list(map(FileTable.get_record, tables, file_indexes[first_chunks].tolist()))),
+            numbers.tolist(),
+            {number: self._datasets[number] for number in set(numbers.tolist())},
+        )
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
-        selection = to_array(indexes)
         if select_subchunks(indexes):
-            return build_subchunks(indexes, self.build_chunks(to_bitmap(selection & PLAN_INDEX_MASK)))
-        file_indexes, starts, stops = self._rows[selection, :3].T.tolist()
-        datasets = list(map(self._datasets.__getitem__, file_indexes))
-        files = map(self._files.__getitem__, file_indexes)
-        if self._needs_narrowing:
-            files = map(_narrow_file, files, starts, stops)
-        ranks, flags = self._ranks[selection].tolist(), self._has_moments[selection].tolist()
-        omissions = map(self._datasets_with_omissions.__contains__, datasets)
-        types = map(self._partition_types.__getitem__, datasets)
-        shares = map(self._empty_file_shares.get, datasets, itertools.repeat(1.0))
-        probes = map(self._probed_indexes.__contains__, indexes)
-        fields = indexes, ranks, datasets, files, starts, stops, flags, omissions, types, shares, probes
-        chunks = list(map(Chunk, *fields))
-        for position in (indexes.rank(index) - 1 for index in self.cut_chunks & indexes):
-            chunks[position] = replace(chunks[position], is_cut=True)
-        return list(map(_add_cluster_boundaries, chunks)) if self._has_large_files else chunks
+            return build_subchunks(indexes, self.build_chunks(to_bitmap(to_array(indexes) & PLAN_INDEX_MASK)))
+        # One call that decodes many records would hold the GIL for too long.
+        parts = (indexes[start : start + MAX_SLICE_LENGTH] for start in range(0, len(indexes), MAX_SLICE_LENGTH))
+        return [chunk for part in parts for chunk in self.build_slice(part).build_chunks()]
 
     def find_chunk(self, index: int) -> Chunk | None:
         """`index` may come from a client."""
@@ -446,7 +414,7 @@ class ChunkPlan:
     def list_event_counts(self, coverage: BitMap) -> tuple[Integers, Integers]:
         """Return the event count of each chunk of `coverage`, and of each of them that has moments."""
         event_counts = self._select_rows(coverage)[:, 3]
-        return event_counts, event_counts[self._has_moments[to_array(coverage) & PLAN_INDEX_MASK]]
+        return event_counts, event_counts[self._flags[to_array(coverage) & PLAN_INDEX_MASK] & HAS_MOMENTS > 0]
 
     def compute_event_counts(self) -> Integers:
         """Return the event count of each undivided chunk, by index."""
@@ -459,9 +427,12 @@ class ChunkPlan:
         """Return (data set, logical name, start, stop) in sequential order, with adjacent chunks joined."""
         ranges: list[tuple[str, str, int, int]] = []
         rows = self._select_rows(coverage := merge_halves(coverage))
-        rows = rows[np.lexsort((rows[:, 1], self._ranks[to_array(coverage) & PLAN_INDEX_MASK])), :3]
-        for file_index, chunk_start, chunk_stop in zip(*rows.T.tolist(), strict=True):
-            dataset, file = self._datasets[file_index], self._files[file_index]
+        indexes = to_array(coverage) & PLAN_INDEX_MASK
+        order = np.lexsort((rows[:, 1], self._ranks[indexes]))
+        decode_file = functools.lru_cache(1)(FileTable.decode_file)
+        columns = self._dataset_numbers[indexes[order]].tolist(), *rows[order, :3].T.tolist()
+        for number, file_index, chunk_start, chunk_stop in zip(*columns, strict=True):
+            dataset, file = self._datasets[number].name, decode_file(self._tables[number], file_index)
             for name, start, stop in _list_named_ranges(file, chunk_start, chunk_stop):
                 is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, name)
                 ranges.append((dataset, name, ranges.pop()[2] if is_adjacent else start, stop))
@@ -475,34 +446,16 @@ class ChunkPlan:
             rows[-len(subchunks) :, 1:] = self._subchunk_rows.select_rows(subchunks)
         return rows
 
-    def _get_replicas(self, file_index: int) -> tuple[str, ...]:
-        return self._files[file_index].replicas
-
-    def _add_dataset(
-        self, name: str, all_files: Sequence[FileRecord], files: list[FileRecord], rows: Integers, empty_files: bool
-    ) -> Integers:
-        """Append the selected `files`. Return their `rows` with the plan's file indexes, and any empty chunks."""
-        self.dataset_sizes[name] = sum(map(_count_selected_events, all_files))
-        files_without_entries = [file for file in all_files if not file.entry_count]
-        if files_without_entries and empty_files:
-            selected_fraction = rows[:, 3].sum() / self.dataset_sizes[name] if len(rows) else 1.0
-            if self._version > 2:  # The number of files is rounded up, and their shares are reduced to match.
-                exact_count = float(selected_fraction * len(files_without_entries))
-                self._empty_file_shares[name] = exact_count / math.ceil(exact_count)
-                selected_fraction = math.ceil(exact_count) / len(files_without_entries)
-            added_files = _sample_files(files_without_entries, selected_fraction)
-            added_rows = np.outer(len(files) + np.arange(len(added_files)), [1, 0, 0, 0])
-            rows, files = np.concatenate([rows, added_rows]), files + added_files
-        elif files_without_entries:
-            self._datasets_with_omissions.add(name)
-        rows[:, 0] += len(self._files)
-        self._files += files
-        self._datasets += [name] * len(files)
-        return rows
-
-    def _group_chunks(self, chunks: BitMap, get_file_keys: Callable[[int], tuple[str, ...]]) -> dict[str, BitMap]:
-        indexes_by_key = defaultdict(list)
-        for index, file_index in zip(chunks, self._rows[to_array(chunks) & PLAN_INDEX_MASK, 0].tolist(), strict=True):
-            for key in get_file_keys(file_index):
-                indexes_by_key[key].append(index)
-        return {key: BitMap(indexes) for key, indexes in indexes_by_key.items()}
+    def _group_by_replica(self, chunks: BitMap) -> dict[str, BitMap]:
+        ids: dict[str, int] = {}
+        parts = [(np.empty(0, np.uint32), np.empty(0, np.uint32))]
+        for table, group in zip(self._tables, self.group_by_dataset(chunks).values(), strict=True):
+            if group:
+                indexes = to_array(group)
+                counts, replica_ids = table.select_replicas(self._rows[indexes & PLAN_INDEX_MASK, 0])
+                used_ids = np.flatnonzero(np.bincount(replica_ids))
+                keys = np.zeros(len(table.stored.replicas), np.uint32)
+                keys[used_ids] = [ids.setdefault(table.stored.replicas[item], len(ids)) for item in used_ids.tolist()]
+                parts.append((indexes.repeat(counts), keys[replica_ids]))
+        indexes, keys = map(np.concatenate, zip(*parts, strict=True))
+        return dict(zip(ids, _group_indexes(indexes, keys, len(ids)), strict=True))

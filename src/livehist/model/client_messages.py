@@ -135,7 +135,7 @@ class Datasets(Message):
 
 
 class GetManifest(Message):
-    """The response's payload is an encoded `Manifest`."""
+    """The response's payload is an encoded `StoredManifest`, or a manifest of an earlier version."""
 
     manifest_blob: str
 

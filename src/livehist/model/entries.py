@@ -43,6 +43,10 @@ def find_shared_files(files_by_dataset: Mapping[str, Sequence[FileRecord]]) -> S
     )
 
 
+def count_selected_events(file: FileRecord) -> int:
+    return len(BitMap.deserialize(file.entries)) if file.entries else file.entry_count
+
+
 def encode_entries(entries: BitMap) -> bytes:
     entries.run_optimize()
     return entries.serialize()

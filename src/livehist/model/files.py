@@ -10,8 +10,6 @@ from livehist.errors import InvalidRequestError
 from livehist.model.html import format_properties
 from livehist.model.urls import strip_credentials
 
-MANIFEST_FORMAT_VERSION = 1
-
 DerivedKind = Literal["snapshot", "friend", "files"]
 Readers = tuple[str, ...] | Literal["all"]
 ALL_USERS: Final = "all"
@@ -131,10 +129,9 @@ class ColumnPrediction(Struct, frozen=True, array_like=True):
 
 
 class Manifest(Struct, frozen=True):
-    """The immutable file list of one registration, sorted by logical name."""
+    """The immutable file list of one registration, sorted by logical name. It is stored as a `FileTable`."""
 
     files: list[FileRecord]
-    format_version: int = MANIFEST_FORMAT_VERSION
 
 
 class FilePattern(Struct, frozen=True, omit_defaults=True):

@@ -6,7 +6,8 @@ from typing import Self
 from msgspec import Struct
 
 from livehist.model.chunks import ChunkPlan
-from livehist.model.files import DatasetInfo, Manifest
+from livehist.model.file_table import FileTable
+from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryOptions
 
 TINY_FILE_EVENT_COUNT = 2_000
@@ -39,9 +40,9 @@ class PlanKey(Struct, frozen=True, array_like=True):
             options.join_files,
         )
 
-    def build_plan(self, manifests: Sequence[Manifest]) -> ChunkPlan:
+    def build_plan(self, manifests: Sequence[FileTable]) -> ChunkPlan:
         """`manifests` are the contents of `manifest_blobs`."""
-        files = {name: manifest.files for name, manifest in zip(self.dataset_names, manifests, strict=True)}
+        files = dict(zip(self.dataset_names, manifests, strict=True))
         limits = self.max_events, self.fraction, self.sample
         return ChunkPlan(files, self.chunk_size, *limits, self.version, self.empty_files, self.join_files)
 

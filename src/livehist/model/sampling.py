@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
 import xxhash
@@ -82,13 +83,23 @@ def count_sampled_events(sizes: Integers, fraction: float) -> Integers | None:
     return counts
 
 
+def argsort_stably(keys: NDArray[Any]) -> Integers:
+    """The unstable sort is several times as fast, and gives the same order unless some `keys` are equal."""
+    ordered = keys[order := np.argsort(keys)]
+    if (is_repeated := ordered[1:] == ordered[:-1]).any():
+        is_tied = np.append(is_repeated, False) | np.append(False, is_repeated)
+        order[is_tied] = order[is_tied][np.lexsort((order[is_tied], ordered[is_tied]))]
+    return order
+
+
 def compute_positions(rows: Integers, file_hashes: NDArray[np.uint64]) -> NDArray[np.float64]:
     """Shuffle one data set's chunks, and return the fraction of its events that precedes each of them.
 
     The chunks of one file are spaced evenly. Sorting all chunks by position advances the data sets at the same rate.
     """
-    indexes_in_file = np.arange(len(rows)) - np.searchsorted(rows[:, 0], rows[:, 0])
-    order = np.argsort(file_hashes[rows[:, 0]] + indexes_in_file.astype(np.uint64) * _GOLDEN_RATIO_STEP, kind="stable")
+    indexes, is_first = np.arange(len(rows)), np.diff(rows[:, 0], prepend=-1) != 0
+    indexes_in_file = indexes - np.maximum.accumulate(indexes * is_first)
+    order = argsort_stably(file_hashes[rows[:, 0]] + indexes_in_file.astype(np.uint64) * _GOLDEN_RATIO_STEP)
     sizes, positions = (rows[:, 2] - rows[:, 1])[order], np.empty(len(rows))
     positions[order] = (sizes.cumsum() - sizes) / max(1, sizes.sum())
     return positions

@@ -5,13 +5,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from livehist.catalog.manifest_codec import decode_manifest
 from livehist.errors import NotFoundError, UnavailableError
 from livehist.master.derived.machine import UpdateManifests
 from livehist.master.derived.manager import DerivedManager
 from livehist.master.derived.references import ReferenceIndex
 from livehist.master.queries.records import QueryDefinition, QueryState
 from livehist.master.queries.stored_query import QueryStorage, StoredQuery
-from livehist.model.codec import decode
 from livehist.model.files import DatasetInfo, FileRecord, Manifest
 from livehist.model.queries import Code, QueryInfo, QueryOptions, Status
 from livehist.tasks import TaskSet
@@ -43,7 +43,7 @@ async def update_manifests(put_blob, restarts_jobs=True):
 
 
 async def put_manifest(_, content):
-    [file] = decode(content[0], Manifest).files
+    [file] = decode_manifest("", content[0])
     return f"{file.name} on {file.replicas[0]}"
 
 

@@ -3,10 +3,10 @@ import pickle
 
 from msgspec.structs import replace
 
+from livehist.catalog.manifest_codec import encode_manifest
 from livehist.errors import UnavailableError
 from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.model.chunks import PLAN_VERSION, ChunkPlan
-from livehist.model.codec import encode
 from livehist.model.files import FileRecord, Manifest
 from livehist.model.plans import PlanKey
 from tests.unit.storage_fakes import run_with_virtual_clock
@@ -23,7 +23,7 @@ class ManifestStore:
         if not self.is_available:
             raise UnavailableError(f"no master has blob {name}")
         self.read_count += 1
-        return encode(MANIFEST)
+        return encode_manifest(MANIFEST.files)
 
 
 @run_with_virtual_clock

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import InvalidRequestError
-from livehist.model.chunks import ChunkPlan, split_file
+from livehist.model.chunks import ChunkPlan
 from livehist.model.derived import JobTag, build_file_name
 from livehist.model.files import FileRecord
+from livehist.model.plan_rows import split_file
 from livehist.model.subchunks import RANKS_PER_CHUNK
 
 
@@ -78,7 +79,7 @@ def test_sample_is_spread_over_the_events_of_files_of_any_size():
     files = [build_file(f"large{index}.root", [100_000]) for index in range(10)]
     plan = ChunkPlan({"a": files + [build_file(f"small{index}.root", [100]) for index in range(600)]}, sample=0.01)
     for file in files:
-        assert 600 <= sum(chunk.stop - chunk.start for chunk in plan.chunks if chunk.file is file) <= 1400
+        assert 600 <= sum(chunk.stop - chunk.start for chunk in plan.chunks if chunk.file == file) <= 1400
 
 
 def test_large_sample_takes_whole_chunks_of_each_size_and_cuts_one():
@@ -143,6 +144,6 @@ def test_coverage_is_listed_with_adjacent_chunks_joined():
 
 
 def test_too_many_chunks_are_refused(monkeypatch):
-    monkeypatch.setattr("livehist.model.chunks.MAX_CHUNK_COUNT", 100)
+    monkeypatch.setattr("livehist.model.plan_rows.MAX_CHUNK_COUNT", 100)
     with pytest.raises(InvalidRequestError, match="chunk_size=1 gives more than 100"):
         ChunkPlan({"a": [build_file("1.root", [10**12])]}, chunk_size=1)

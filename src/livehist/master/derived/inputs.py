@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.computed_friends import ComputedFriend, FriendVersion
+from livehist.catalog.manifest_codec import encode_manifest
 from livehist.catalog.names import list_aliases
 from livehist.catalog.selections import FilesByDataset, attach_friends, select_entries
 from livehist.errors import InvalidRequestError, NotFoundError
 from livehist.model.client_messages import Submit
-from livehist.model.codec import decode, encode
+from livehist.model.codec import decode
 from livehist.model.entries import FileSelection
 from livehist.model.files import DatasetInfo, FileRecord, Manifest, Origin
 from livehist.storage.blobs.replication import ReplicatedBlobStore
@@ -60,7 +61,9 @@ class InputResolver:
                             attach_friends, info.name, files_by_dataset[info.name], friends, request.options
                         )
                     )
-                    blob = await self._blobs.put(request.query_id, [await run_gil_bound(encode, manifest)])
+                    blob = await self._blobs.put(
+                        request.query_id, [await run_gil_bound(encode_manifest, manifest.files)]
+                    )
                     resources.callback(self._blobs.release, blob)
                     datasets[index] = _pin_friends(replace(info, manifest_blob=blob), manifest, origin_by_file)
             yield datasets

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.friends import list_with_friends
+from livehist.catalog.manifest_codec import encode_manifest
 from livehist.master.derived.audit import References, ReplicasByName
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
-from livehist.model.codec import encode
 from livehist.model.derived import list_part_files, parse_query_id
-from livehist.model.files import FileRecord, Manifest
+from livehist.model.files import FileRecord
 from livehist.model.queries import Status
 from livehist.tasks import run_gil_bound
 
@@ -84,7 +84,7 @@ class ReferenceIndex:
                 with self._catalog.url_indexes.open_cache() as url_cache:
                     await self._catalog.update_dataset(entry, new_files, url_cache, entry.index_version)
         has_query = any(blob in query.list_blobs() for query in self._list_resumable_queries())
-        return await run_gil_bound(encode, Manifest(new_files)) if has_query else None
+        return await run_gil_bound(encode_manifest, new_files) if has_query else None
 
     async def update_queries(self, contents_by_blob: Mapping[str, bytes], restarts_jobs: bool) -> None:
         """A running query gets its new manifests only with `restarts_jobs`, since its plan names the replicas."""

@@ -7,9 +7,9 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from livehist.catalog.manifest_store import decode_manifest
+from livehist.catalog.manifest_codec import decode_manifest
 from livehist.model.chunks import ChunkPlan
-from livehist.model.files import Manifest
+from livehist.model.file_table import FileTable
 from livehist.model.plans import PlanKey
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import run_gil_bound
@@ -31,12 +31,12 @@ class PlanCache:
     def find_plan(self, key: PlanKey) -> ChunkPlan | None:
         return self._plans.get(key)
 
-    async def load_plan(self, key: PlanKey, get_manifest: Callable[[str], Awaitable[Manifest]]) -> ChunkPlan:
+    async def load_plan(self, key: PlanKey, load_table: Callable[[str], Awaitable[FileTable]]) -> ChunkPlan:
         async with self._locks.setdefault(key, asyncio.Lock()):
             if (plan := self.find_plan(key)) is None:
-                manifests = [await get_manifest(blob) for blob in key.manifest_blobs]
+                manifests = [await load_table(blob) for blob in key.manifest_blobs]
                 is_small = _has_few_chunks(manifests, key.chunk_size)
-                plan = key.build_plan(manifests) if is_small else await run_gil_bound(key.build_plan, manifests)
+                plan = _build_plan(key, manifests) if is_small else await run_gil_bound(_build_plan, key, manifests)
             self._plans[key] = self._recent[key] = plan
             return plan
 
@@ -67,13 +67,19 @@ class PlanPreloader:
         if key in self._plans:
             self._plans[key] = plan
 
-    async def _read_manifest(self, blob: str) -> Manifest:
-        return (await run_gil_bound(decode_manifest, blob, await self._blobs.get(blob))).manifest
+    async def _read_manifest(self, blob: str) -> FileTable:
+        return await run_gil_bound(decode_manifest, blob, await self._blobs.get(blob))
 
 
-def _has_few_chunks(manifests: list[Manifest], chunk_size: int) -> bool:
+def _build_plan(key: PlanKey, manifests: list[FileTable]) -> ChunkPlan:
+    plan = key.build_plan(manifests)
+    _ = plan.chunks_by_replica  # Only masters need it, and it must not be computed on their event loop.
+    return plan
+
+
+def _has_few_chunks(manifests: list[FileTable], chunk_size: int) -> bool:
     """Return whether building the plan costs less than handing it to a thread."""
-    if (file_count := sum(len(manifest.files) for manifest in manifests)) > MAX_INLINE_CHUNKS:
+    if (file_count := sum(map(len, manifests))) > MAX_INLINE_CHUNKS:
         return False
-    event_count = sum(file.entry_count for manifest in manifests for file in manifest.files)
+    event_count = sum(int(manifest.entry_counts.sum()) for manifest in manifests)
     return file_count + event_count // chunk_size <= MAX_INLINE_CHUNKS

@@ -241,7 +241,7 @@ class QueryTable:
             raise
 
     async def load_plan(self, key: PlanKey) -> ChunkPlan:
-        return await self.plans.load_plan(key, self._catalog.get_manifest)
+        return await self.plans.load_plan(key, self._catalog.manifests.load_table)
 
     @contextlib.asynccontextmanager
     async def open_submission(

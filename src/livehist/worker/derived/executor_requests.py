@@ -6,10 +6,11 @@ from msgspec.structs import replace
 
 from livehist.errors import UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
-from livehist.model.chunks import MAX_CHUNK_COUNT, Chunk
+from livehist.model.chunks import Chunk
 from livehist.model.derived import PartsByTarget, list_part_files
 from livehist.model.derived_messages import CombineParts, ExecutorRequest, RecomputeChunk
 from livehist.model.files import FriendPart, is_url
+from livehist.model.plan_rows import MAX_CHUNK_COUNT
 from livehist.model.queries import FailureKind
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.pool import ExecutorPool
