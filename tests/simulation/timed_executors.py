@@ -52,7 +52,7 @@ class TimedExecutors:
         self._runs = {}
         self._lease_deadline = math.inf
 
-    async def execute_run(self, job, chunks, servers, run_id, expected_seconds, may_hold):
+    async def execute_run(self, job, chunks, servers, run_id, forecast, may_hold):
         run = self._runs[run_id] = TimedRun(chunks)
         run.may_hold = may_hold
         try:

@@ -28,6 +28,8 @@ MAX_READAHEAD_COUNT = 16
 MIN_READAHEAD_BYTES = 32 << 20  # Beyond the next chunk to be opened.
 USAGE_HISTORY_LENGTH = 4
 
+_PrefetchKey = tuple[Hashable, int, int]  # A replica, and an entry range.
+
 
 def warm_up() -> None:
     """Pay the first-call costs of the kernels and of awkward, before a template process forks."""
@@ -35,9 +37,9 @@ def warm_up() -> None:
     ak.Array(ak.contents.ListOffsetArray(offsets, ak.contents.NumpyArray(np.zeros(1))))
 
 
-def _get_prefetch_key(file: FileRecord, start: int, stop: int) -> Hashable:
+def _get_prefetch_key(file: FileRecord, start: int, stop: int) -> _PrefetchKey:
     """A failure belongs to the replica that was read."""
-    return get_file_key(file), file.name, file.replicas[:1], start, stop
+    return (get_file_key(file), file.name, file.replicas[:1]), start, stop
 
 
 def _is_kept(block_range: BlockRange, start: int, stop: int) -> bool:
@@ -51,7 +53,7 @@ class EventReader:
         self._cache = FileCache(requires_titles)
         self._usage_history: deque[set[str]] = deque(maxlen=USAGE_HISTORY_LENGTH)
         self._guessed_names = frozenset[str]()
-        self._prefetches: dict[Hashable, BlockFetcher] = {}
+        self._prefetches: dict[_PrefetchKey, BlockFetcher] = {}
         self._last_plan: tuple[Hashable, int, Container[BlockRange]] = None, 0, ()  # With its file key and its stop.
 
     def predict_names(self) -> frozenset[str]:
@@ -64,12 +66,15 @@ class EventReader:
             self._usage_history.append(set(hints.names))
 
     def retain_prefetches(self, ranges: Iterable[tuple[FileRecord, int, int]]) -> bool:
-        """Return whether there are prefetches, all for `ranges`, and otherwise drop them.
+        """Return whether there are prefetches, all within `ranges`, and otherwise drop them.
 
-        The chunks that were cut off a run often return as the next one.
+        A run reads ahead for the next one, and the chunks that were cut off a run often return as the next one.
         """
-        if self._prefetches and self._prefetches.keys() - set(itertools.starmap(_get_prefetch_key, ranges)):
-            self._prefetches.clear()
+        keys = list(itertools.starmap(_get_prefetch_key, ranges)) if self._prefetches else []
+        for file_key, start, stop in self._prefetches:
+            if not any(key[0] == file_key and key[1] <= start and stop <= key[2] for key in keys):
+                self._prefetches.clear()
+                break
         return bool(self._prefetches)
 
     def open_chunk(

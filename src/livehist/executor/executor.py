@@ -350,6 +350,11 @@ class Executor:
                     return
             elif count and time.monotonic() + count * self._chunk_seconds > deadline:
                 return
+        if spec.next_chunk is not None and position + MAX_READAHEAD_COUNT >= len(spec.chunks):
+            with suppress(ReadError):
+                source = self._sources.open_path(*spec.next_chunk)
+                for part in self._read_limit.predict_first_calls(spec.next_chunk[0]):
+                    self._reader.prefetch(source, part.file, part.start, part.stop)
 
     def _analyze_part(
         self, spec: RunSpec, position: int, usage: Usage, channel: ReadChannel | None, part: Chunk, monitor: Monitor

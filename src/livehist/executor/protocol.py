@@ -168,6 +168,7 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     hints: ReadHints = ReadHints()
     is_divisible: bool = False  # The run may end with a `ChunkDivision`.
     is_timing: bool = False  # The run only measures the `CallCost` of its chunk.
+    next_chunk: tuple[Chunk, FileLocation] | None = None  # A path that the next run will probably begin with.
     sum_ids: list[int] = []  # The executor frees its other held sums.
     new_sum_id: int = 0  # It holds the outputs of a faultless run under this ID, if they are within the next limit.
     max_held_bytes: int = 0

@@ -88,6 +88,12 @@ class ReadLimit:
     def expects_division(self, chunk: Chunk) -> bool:
         return (self._event_bytes or 0) * len(chunk.list_entries()) > MAX_CALL_BYTES and _may_be_divided(chunk)
 
+    def predict_first_calls(self, chunk: Chunk) -> list[Chunk]:
+        """Return `chunk`, or its probe and its first subchunk."""
+        if not self.expects_division(chunk):
+            return [chunk]
+        return [_select_probe(chunk), chunk.list_subchunks(_choose_depth(chunk, self._event_bytes or 0))[0]]
+
     def process_chunk(self, chunk: Chunk, add_outputs: Callable[[WrapMonitor], None], run_probe: RunPart) -> int:
         """Return the depth to which `chunk` must be divided, or 0 after `add_outputs` has processed it."""
         if not _may_be_divided(chunk):
@@ -106,12 +112,10 @@ class ReadLimit:
 
         @functools.cache
         def probe_depth() -> int:
-            meter, part = _ReadMeter(self._scratch_directory), select_events(chunk, 0, -(-event_count // PROBE_DIVISOR))
-            run_probe(part, functools.partial(meter.call_analysis, _call_probe))
+            meter = _ReadMeter(self._scratch_directory)
+            run_probe(_select_probe(chunk), functools.partial(meter.call_analysis, _call_probe))
             self._event_bytes = meter.event_bytes
-            if (byte_count := meter.event_bytes * event_count) <= MAX_CALL_BYTES:
-                return 0
-            return min(math.ceil(math.log2(byte_count / SUBCHUNK_BYTES)), chunk.count_possible_halvings())
+            return _choose_depth(chunk, meter.event_bytes)
 
         is_first = self._event_bytes is None and not get_depth(chunk.index)
         if is_first and attempt_call(FIRST_ATTEMPT_BYTES):
@@ -119,6 +123,16 @@ class ReadLimit:
         if (is_first or self.expects_division(chunk)) and probe_depth():
             return probe_depth()
         return 0 if attempt_call(MAX_CALL_BYTES) else max(1, probe_depth())
+
+
+def _select_probe(chunk: Chunk) -> Chunk:
+    return select_events(chunk, 0, -(-len(chunk.list_entries()) // PROBE_DIVISOR))
+
+
+def _choose_depth(chunk: Chunk, event_bytes: float) -> int:
+    if (byte_count := event_bytes * len(chunk.list_entries())) <= MAX_CALL_BYTES:
+        return 0
+    return min(math.ceil(math.log2(byte_count / SUBCHUNK_BYTES)), chunk.count_possible_halvings())
 
 
 def _may_be_divided(chunk: Chunk) -> bool:

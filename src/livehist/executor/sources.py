@@ -16,7 +16,7 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.decoding.kernels import merge_ranges
 from livehist.events.index.block_ranges import BlockRequest, split_content, split_ranges
-from livehist.events.sources import FileSource, PendingRead, ReadCachedBlocks, Source, StartRangesRead
+from livehist.events.sources import FileSource, PendingRead, ReadCachedBlocks, Source, StartRangesRead, open_source
 from livehist.executor.protocol import FileLocation, FileRequest, ReadRemote, ReadReply, RunSpec, SealFile, SharedStatus
 from livehist.executor.read_buffer import (
     AbandonReads,
@@ -247,6 +247,14 @@ class RunSources:
         else:
             self._daemon_sources[file].set_cached(has_cached_blocks or is_reused or self._caches_first_reads)
         return source
+
+    def open_path(self, chunk: Chunk, location: FileLocation) -> Source:
+        """Open a file of a later run. The selected chunk is at fault if that hangs."""
+        if chunk.file not in self._sources:
+            assert self._selected_source is not None
+            with self._selected_source.track_read:
+                self._sources[chunk.file] = open_source(location.location, chunk.file, location.index_directory)
+        return self._sources[chunk.file]
 
     def close_other_files(self, position: int) -> None:
         for file in self._sources.keys() - {self._spec.chunks[position].file}:

@@ -43,7 +43,7 @@ from livehist.scheduling.slots import (
 from livehist.tasks import TaskSet, get_time, run_all
 from livehist.timeline.recorder import Recorder
 from livehist.transport.interface import Network, Reply, Request
-from livehist.worker.executors.interface import Executors, FetchArtifacts, RunResult
+from livehist.worker.executors.interface import Executors, FetchArtifacts, RunForecast, RunResult
 from livehist.worker.held_outputs import FetchPartial
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_server import OutputRequest, OutputServer
@@ -241,9 +241,9 @@ class WorkerServer:
         try:
             if self._index_mirror is not None:
                 await self._index_mirror.fetch_indexes(run.chunks)
-            servers, chunk_seconds = run.packet.assignment.servers, run.estimate_seconds() / len(run.chunks)
-            may_hold = bool(run.queue.queued)
-            return await self._executors.execute_run(job, run.chunks, servers, run.id, chunk_seconds, may_hold)
+            servers, may_hold = run.packet.assignment.servers, bool(run.queue.queued)
+            forecast = RunForecast(run.estimate_seconds() / len(run.chunks), next(iter(run.packet.chunks), None))
+            return await self._executors.execute_run(job, run.chunks, servers, run.id, forecast, may_hold)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
             await asyncio.sleep(TICK_SECONDS)

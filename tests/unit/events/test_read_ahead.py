@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import queue
+import select
 import threading
 
 import awkward as ak
@@ -25,7 +27,7 @@ from livehist.events.index.file_index import FileIndex
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
 from livehist.executor import read_buffer
-from livehist.executor.protocol import RunSpec, SharedStatus
+from livehist.executor.protocol import ReadRemote, ReadReply, RunSpec, SharedStatus
 from livehist.executor.sources import ReadChannel, RunSources
 from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
@@ -214,12 +216,24 @@ def test_next_run_takes_over_the_reads_of_a_chunk_that_was_cut_off(daemon, monke
     with start_run() as select_source:
         check_columns(reader.open_chunk(select_source(1), file, 0, 1000))
         reader.prefetch(select_source(2), file, 1000, 2000)
+    assert reader.retain_prefetches([(file, 1000, 2500)])
     assert reader.retain_prefetches([(file, 1000, 2000), (file, 2000, 2500)])
     with start_run() as select_source:
         monkeypatch.delattr(fetcher.BlockFetcher, "_create_batches")
         monkeypatch.delattr(fetcher.BlockFetcher, "read_ranges")
         monkeypatch.setattr(fetcher.BlockFetcher, "predict_blocks", None)
         check_columns(reader.open_chunk(select_source(2), file, 1000, 2000))
+
+
+def test_read_of_a_suspended_executor_is_not_late_once_its_bytes_have_arrived(daemon):
+    async def serve_read(_request):
+        return [bytes(16 << 20)]
+
+    daemon.server.handler = serve_read
+    (channel := daemon.channel._channel).send(ReadRemote(0, [(0, 16 << 20)]))
+    assert select.select([channel.socket], [], [], 10)[0]
+    assert daemon.server.read_requested_at == math.inf
+    assert len(channel.receive(ReadReply)[1]) == 16 << 20
 
 
 def test_failed_read_ahead_fails_only_its_chunk(daemon):

@@ -4,16 +4,21 @@ import asyncio
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from livehist.executor.protocol import CallCost
 from livehist.model.chunks import SPLIT_VERSION, Chunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryOptions
+from livehist.model.subchunks import ChunkDivision
+from livehist.worker.executors.interface import RunForecast
 from livehist.worker.executors.slow_chunks import TIMED_OUT_DEPTH, SlowChunks
 
 EVENT_COUNT = 1000
 FILE = FileRecord("a.root", "Events", 1, 2 * EVENT_COUNT, b"", ())
-FIRST_CHUNK, SECOND_CHUNK = (Chunk(i, i, "dy", FILE, i * EVENT_COUNT, (i + 1) * EVENT_COUNT) for i in range(2))
+FIRST_CHUNK, SECOND_CHUNK, THIRD_CHUNK = (
+    Chunk(i, i, "dy", replace(FILE, name=f"{i}.root"), 0, EVENT_COUNT) for i in range(3)
+)
 
 
 def get_depth(division):
@@ -21,7 +26,8 @@ def get_depth(division):
 
 
 class Node:
-    def __init__(self, chunk_seconds, fixed_seconds=0.0, draws_numbers=False, split_version=SPLIT_VERSION):
+    def __init__(self, chunk_seconds, fixed_seconds=0.0, draws_numbers=False, split_version=SPLIT_VERSION, idle=0):
+        self.idle_slot_count = idle
         self.cost = CallCost(fixed_seconds, chunk_seconds / EVENT_COUNT, draws_numbers)
         self.measured_chunks = []
         self.slow_chunks = SlowChunks(QueryOptions(split_version=split_version), shortens_calls=True)
@@ -31,17 +37,18 @@ class Node:
         return self.cost
 
     def check_chunk(self, chunk, call_seconds, expected_seconds=0.0):
+        forecast = RunForecast(expected_seconds, None, lambda: self.idle_slot_count)
+
         async def check_twice():
-            self.slow_chunks.check_running_chunk(self.measure_cost, expected_seconds, chunk, call_seconds)
+            self.slow_chunks.check_running_chunk(self.measure_cost, forecast, chunk, call_seconds)
             await asyncio.sleep(0)
-            return self.slow_chunks.check_running_chunk(self.measure_cost, expected_seconds, chunk, call_seconds)
+            return self.slow_chunks.check_running_chunk(self.measure_cost, forecast, chunk, call_seconds)
 
         return get_depth(asyncio.run(check_twice()))
 
     def check_unstarted_chunk(self, chunk, expected_seconds=0.0):
-        return get_depth(
-            asyncio.run(self.slow_chunks.check_unstarted_chunk(self.measure_cost, expected_seconds, chunk))
-        )
+        forecast = RunForecast(expected_seconds, None, lambda: self.idle_slot_count)
+        return get_depth(asyncio.run(self.slow_chunks.check_unstarted_chunk(self.measure_cost, forecast, chunk)))
 
 
 @pytest.mark.parametrize(
@@ -60,6 +67,15 @@ class Node:
         (Node(700, split_version=0), 2, 0),
         (Node(700, split_version=0), 150, 3),
         (Node(700, fixed_seconds=200), 2, 0),
+        (Node(2.5, idle=7), 0.75, 3),
+        (Node(2.5, idle=7), 0.5, 0),
+        (Node(2.5, idle=7), 2, 0),
+        (Node(2.5, idle=1), 2, 0),
+        (Node(2.5, idle=7, fixed_seconds=1), 1, 0),
+        (Node(2.5, idle=7, draws_numbers=True), 1, 0),
+        (Node(2.5, idle=7, split_version=0), 1, 0),
+        (Node(5, idle=3), 2, 4),
+        (Node(50, idle=15), 30, 7),
     ],
 )
 def test_depth_of_running_chunk(node, call_seconds, expected_depth):
@@ -78,7 +94,7 @@ def test_chunk_after_a_slow_one_is_divided_before_its_call_only_if_it_is_slow_to
     node.check_chunk(FIRST_CHUNK, 2)
     assert node.check_unstarted_chunk(SECOND_CHUNK) == 5
     node.cost = CallCost(0.0, 0.0, False)
-    assert node.check_unstarted_chunk(SECOND_CHUNK) == 0
+    assert node.check_unstarted_chunk(THIRD_CHUNK) == 0
 
 
 @pytest.mark.parametrize(("fixed_seconds", "expected_depth"), [(0.1, TIMED_OUT_DEPTH), (math.inf, 0)])
@@ -100,3 +116,28 @@ def test_chunk_that_must_stay_whole_is_timed_once_despite_a_long_estimate():
     node = Node(50, draws_numbers=True)
     assert [node.check_unstarted_chunk(chunk, expected_seconds=50) for chunk in (FIRST_CHUNK, SECOND_CHUNK)] == [0, 0]
     assert node.measured_chunks == [FIRST_CHUNK]
+
+
+def test_slow_chunk_among_fast_ones_is_divided_once_slots_are_idle():
+    node = Node(5)
+    assert node.check_chunk(FIRST_CHUNK, 2, expected_seconds=0.9) == 0
+    node.idle_slot_count = 7
+    assert node.check_chunk(FIRST_CHUNK, 2.25, expected_seconds=0.9) == 4
+    assert node.measured_chunks == [FIRST_CHUNK]
+
+
+def test_expected_chunk_of_a_trial_is_shared_before_its_call_only_with_idle_slots():
+    assert [Node(2, idle=count).check_unstarted_chunk(FIRST_CHUNK, expected_seconds=2) for count in (0, 7)] == [0, 3]
+
+
+def test_typical_cost_divides_later_files_without_a_timing():
+    node = Node(50)
+    assert [node.check_unstarted_chunk(chunk, expected_seconds=45) for chunk in (FIRST_CHUNK, SECOND_CHUNK)] == [5, 5]
+    assert node.measured_chunks == [FIRST_CHUNK]
+
+
+def test_chunk_that_its_bytes_will_divide_is_not_timed():
+    node = Node(6)
+    node.slow_chunks.record_division([FIRST_CHUNK], ChunkDivision(FIRST_CHUNK.index, 4))
+    assert node.check_unstarted_chunk(SECOND_CHUNK, expected_seconds=6) == 0
+    assert node.measured_chunks == []

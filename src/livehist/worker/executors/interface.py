@@ -93,6 +93,18 @@ class RunResult:
         return chunks
 
 
+@dataclass(frozen=True)
+class RunForecast:
+    """What the scheduler expects of a run. `chunk_seconds` is per chunk, and may come from an earlier query."""
+
+    chunk_seconds: float = 0.0
+    next_chunk: Chunk | None = None  # The first of the job's next run on this worker.
+    count_idle_slots: Callable[[], int] = int  # Of the site, for each running chunk of the job.
+
+
+NO_FORECAST = RunForecast()
+
+
 class Executors(Protocol):
     async def execute_run(
         self,
@@ -100,14 +112,13 @@ class Executors(Protocol):
         chunks: Sequence[Chunk],
         servers: Mapping[str, str],
         run_id: int = 0,
-        expected_seconds: float = 0.0,
+        forecast: RunForecast = NO_FORECAST,
         may_hold: bool = False,
     ) -> RunResult:
         """Run some or all of `chunks`. The caller has at most one unsuspended run per slot at a time.
 
         Each chunk is read from `chunk.file.replicas[0]`: a URL, a storage root of this node, or a storage root
         that `servers` maps to the address of a file service. Cancellation frees the slot promptly.
-        `expected_seconds` is the scheduler's estimate per chunk, which may come from an earlier query.
         With `may_hold`, the outputs may stay in the executor.
         """
 

@@ -46,7 +46,7 @@ from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
 from livehist.worker.executors.held_sums import SumSettings, merge_claimed_sums, wait_until_fetched
 from livehist.worker.executors.idle import IdleExecutors
-from livehist.worker.executors.interface import FetchArtifacts, RunResult
+from livehist.worker.executors.interface import NO_FORECAST, FetchArtifacts, RunForecast, RunResult
 from livehist.worker.executors.launcher import RETRY_DELAY_SECONDS, ExecutorLauncher
 from livehist.worker.executors.memory_budget import MemoryBudget
 from livehist.worker.executors.node_memory import WorkerMemory
@@ -255,7 +255,7 @@ class ExecutorPool:
         chunks: Sequence[Chunk],
         servers: Mapping[str, str],
         run_id: int = 0,
-        expected_seconds: float = 0.0,
+        forecast: RunForecast = NO_FORECAST,
         may_hold: bool = False,
         may_divide: bool = True,
     ) -> RunResult:
@@ -269,7 +269,9 @@ class ExecutorPool:
                 unreadable.append(failures.build_read_failure(chunk, error))
         result = RunResult()
         if spec.chunks:
-            result = await self.execute_located_run(spec, servers, run_id, expected_seconds, may_hold)
+            if self._slot_count == 1:  # Otherwise another slot may take that chunk, and keeps the disk busy anyway.
+                spec = self._reads.add_next_chunk(spec, forecast.next_chunk)
+            result = await self.execute_located_run(spec, servers, run_id, forecast, may_hold)
         failed = {failure.chunk_index for failure in result.failures if failure.kind is FailureKind.READ}
         locations = (item for chunk, item in zip(spec.chunks, spec.locations, strict=True) if chunk.index in failed)
         if location := next(filter(None, locations), None):
@@ -282,7 +284,7 @@ class ExecutorPool:
         spec: RunSpec,
         servers: Mapping[str, str] = {},
         run_id: int = 0,
-        expected_seconds: float = 0.0,
+        forecast: RunForecast = NO_FORECAST,
         may_hold: bool = False,
     ) -> RunResult:
         """Like `execute_run`, for files whose locations the caller has resolved."""
@@ -294,7 +296,7 @@ class ExecutorPool:
             run_ranges, division = functools.partial(self._run_ranges, run, servers), None
             if spec.is_divisible:
                 history.slow_chunks = history.slow_chunks or SlowChunks(spec.job.options, self._shortens_calls)
-                context = functools.partial(self._measure_call_cost, run, servers), expected_seconds
+                context = functools.partial(self._measure_call_cost, run, servers), forecast
                 run.find_division = functools.partial(history.slow_chunks.check_running_chunk, *context)
                 division = await history.slow_chunks.check_unstarted_chunk(*context, spec.chunks[0])
             if division is not None:
@@ -302,6 +304,8 @@ class ExecutorPool:
             else:
                 with self._reads.idle_queue.occupy_slot():
                     result = await run_with_bisection(spec.chunks, history.splits, run_ranges)
+                if result.division and history.slow_chunks:
+                    history.slow_chunks.record_division(spec.chunks, result.division)
         finally:
             self._runs.remove(run)
             self._launcher.spare_check_due.set()

@@ -11,7 +11,8 @@ from collections.abc import Awaitable, Callable
 from livehist.executor.protocol import CallCost
 from livehist.model.chunks import Chunk
 from livehist.model.queries import QueryOptions
-from livehist.model.subchunks import ChunkDivision
+from livehist.model.subchunks import ChunkDivision, get_depth
+from livehist.worker.executors.interface import RunForecast
 
 CALL_SECONDS = 1.0  # A subchunk takes once to twice as long,
 FIXED_COST_FACTOR = 10  # and at least this multiple of the fixed cost of a call.
@@ -21,6 +22,12 @@ SLOW_CALL_SECONDS = 1.5  # A call that has taken this long is timed, unless it w
 MIN_PREDICTION_FACTOR = 3  # A running call is killed if it is predicted to take this multiple of its time so far.
 TIMEOUT_DIVISOR = 4  # The subchunks of a chunk that would time out take at most this fraction of `chunk_timeout`.
 TIMED_OUT_DEPTH = 4  # For a chunk that has timed out although its first events are fast.
+# The same for a chunk that idle slots could share. Its subchunks' fixed costs delay nobody.
+SHARED_CALL_SECONDS = 0.25
+SHARED_FIXED_COST_FACTOR = 2
+MAX_SUBCHUNKS_PER_SLOT = 8
+MOVE_SECONDS = 0.4  # From a division until other slots have started its subchunks.
+MIN_TIMED_GAIN_SECONDS = 1.0  # A timing takes time from the call if they share a core.
 
 MeasureCost = Callable[[Chunk], Awaitable[CallCost | None]]
 
@@ -34,46 +41,70 @@ def _build_division(chunk: Chunk, depth: int, predicted_seconds: float) -> Chunk
     return ChunkDivision(chunk.index, depth, predicted_seconds) if depth else None
 
 
-class SlowChunks:
-    """The call costs of one job at one node. Without `shortens_calls`, chunks are divided only to avoid a timeout.
+def _may_repay_timing(forecast: RunForecast, call_seconds: float) -> bool:
+    """Call times have a heavy tail, so a call that is late is assumed to have just begun."""
+    is_late = call_seconds > 2 * forecast.chunk_seconds
+    seconds = MIN_PREDICTION_FACTOR * call_seconds if is_late else forecast.chunk_seconds
+    return seconds - call_seconds - seconds / (1 + forecast.count_idle_slots()) >= MIN_TIMED_GAIN_SECONDS
 
-    `expected_seconds` is the scheduler's estimate for a chunk.
-    """
+
+def _choose_shared_depth(cost: CallCost, chunk: Chunk, call_seconds: float, slot_count: int) -> int:
+    """Return 0 unless `slot_count` slots would finish the subchunks before the running call ends."""
+    variable_seconds = cost.event_seconds * len(chunk.list_entries())
+    call_count = variable_seconds / max(SHARED_CALL_SECONDS, SHARED_FIXED_COST_FACTOR * cost.fixed_seconds)
+    if slot_count == 1 or call_count < 2:
+        return 0
+    depth = math.floor(math.log2(min(call_count, MAX_SUBCHUNKS_PER_SLOT * slot_count)))
+    shared_seconds = (variable_seconds + 2**depth * cost.fixed_seconds) / min(slot_count, 2**depth)
+    return depth if MOVE_SECONDS + shared_seconds < _predict_seconds(cost, chunk) - call_seconds else 0
+
+
+class SlowChunks:
+    """The call costs of one job at one node. Without `shortens_calls`, chunks are divided only to avoid a timeout."""
 
     def __init__(self, options: QueryOptions, shortens_calls: bool) -> None:
         self._timeout = options.chunk_timeout
         self._shortens_calls = shortens_calls and bool(options.split_version)
         self._cost_by_index: dict[int, CallCost | None] = {}  # None if the measurement has failed.
-        self._cost_by_dataset: dict[str, CallCost] = {}  # The latest.
+        self._cost_by_file: dict[tuple[str, str], CallCost] = {}  # The latest, by data set and name.
+        self._cost_by_dataset: dict[str, CallCost] = {}
+        self._byte_depth_by_dataset: dict[str, int] = {}
         self._measurement: asyncio.Future[None] | None = None
 
+    def record_division(self, chunks: list[Chunk], division: ChunkDivision) -> None:
+        """A chunk that will be divided by its bytes is not timed, since its subchunks are probably short."""
+        if not division.predicted_seconds:
+            chunk = next(chunk for chunk in chunks if chunk.index == division.index)
+            self._byte_depth_by_dataset[chunk.dataset] = get_depth(chunk.index) + division.depth
+
     async def check_unstarted_chunk(
-        self, measure_cost: MeasureCost, expected_seconds: float, chunk: Chunk
+        self, measure_cost: MeasureCost, forecast: RunForecast, chunk: Chunk
     ) -> ChunkDivision | None:
-        """Time `chunk` before its call, if the last timing in its data set or the estimate suggests a division."""
-        cost = self._find_cost(chunk, expected_seconds)
-        is_long = self._shortens_calls and expected_seconds >= MIN_DIVIDED_SECONDS and chunk.count_possible_halvings()
-        if not (self._choose_depth(cost, chunk) if cost else is_long):
+        """Time `chunk` before its call, if the last timing in its data set or the forecast suggests a division."""
+        if get_depth(chunk.index) < self._byte_depth_by_dataset.get(chunk.dataset, 0):
             return None
-        await self._measure_chunk(chunk, measure_cost)
-        if (cost := self._cost_by_index[chunk.index]) is None:
-            return None
-        return _build_division(chunk, self._choose_depth(cost, chunk), _predict_seconds(cost, chunk))
+        if (cost := self._find_cost(chunk, forecast, forecast.chunk_seconds)) is None:
+            is_long = forecast.chunk_seconds >= MIN_DIVIDED_SECONDS or _may_repay_timing(forecast, 0.0)
+            other_cost = self._cost_by_dataset.get(chunk.dataset)
+            if not ((self._shortens_calls and is_long) or (other_cost and self._choose_depth(other_cost, chunk))):
+                return None
+            if chunk.count_possible_halvings():
+                await self._measure_chunk(chunk, measure_cost)
+        cost = cost or self._cost_by_index.get(chunk.index)
+        return self._choose_division(cost, chunk, forecast, 0.0) if cost else None
 
     def check_running_chunk(
-        self, measure_cost: MeasureCost, expected_seconds: float, chunk: Chunk, call_seconds: float
+        self, measure_cost: MeasureCost, forecast: RunForecast, chunk: Chunk, call_seconds: float
     ) -> ChunkDivision | None:
         """Call this repeatedly. It starts a measurement, one at a time, if nothing known explains `call_seconds`."""
         if call_seconds == math.inf:
             return self._check_timed_out_chunk(chunk)
-        slow_seconds = max(SLOW_CALL_SECONDS, 2 * min(expected_seconds, MIN_DIVIDED_SECONDS))
-        if call_seconds < min(slow_seconds if self._shortens_calls else math.inf, self._timeout / TIMEOUT_DIVISOR):
+        slow_seconds = max(SLOW_CALL_SECONDS, 2 * min(forecast.chunk_seconds, MIN_DIVIDED_SECONDS))
+        is_slow = self._shortens_calls and (call_seconds >= slow_seconds or _may_repay_timing(forecast, call_seconds))
+        if not (is_slow or call_seconds >= self._timeout / TIMEOUT_DIVISOR or chunk.index in self._cost_by_index):
             return None
-        if (cost := self._find_cost(chunk, call_seconds)) is not None:
-            is_early = (seconds := _predict_seconds(cost, chunk)) >= min(
-                MIN_PREDICTION_FACTOR * call_seconds, self._timeout
-            )
-            return _build_division(chunk, self._choose_depth(cost, chunk), seconds) if is_early else None
+        if (cost := self._find_cost(chunk, forecast, call_seconds)) is not None:
+            return self._choose_division(cost, chunk, forecast, call_seconds)
         is_measuring = self._measurement is not None and not self._measurement.done()
         if not (is_measuring or chunk.index in self._cost_by_index) and chunk.count_possible_halvings():
             self._measurement = asyncio.ensure_future(self._measure_chunk(chunk, measure_cost))
@@ -84,21 +115,37 @@ class SlowChunks:
             self._measurement.cancel()
 
     def _check_timed_out_chunk(self, chunk: Chunk) -> ChunkDivision | None:
-        cost = self._find_cost(chunk, self._timeout)
+        cost = self._cost_by_index.get(chunk.index) or self._cost_by_dataset.get(chunk.dataset)
         can_fit = cost is not None and cost.fixed_seconds < self._timeout / TIMEOUT_DIVISOR
         return _build_division(chunk, TIMED_OUT_DEPTH, self._timeout) if can_fit else None
 
     async def _measure_chunk(self, chunk: Chunk, measure_cost: MeasureCost) -> None:
         cost = self._cost_by_index[chunk.index] = await measure_cost(chunk)
         if cost is not None:
-            self._cost_by_dataset[chunk.dataset] = cost
+            self._cost_by_dataset[chunk.dataset] = self._cost_by_file[chunk.dataset, chunk.file.name] = cost
 
-    def _find_cost(self, chunk: Chunk, call_seconds: float) -> CallCost | None:
-        """Return the chunk's own cost, or else its data set's if that predicts at least half of `call_seconds`."""
+    def _find_cost(self, chunk: Chunk, forecast: RunForecast, min_seconds: float) -> CallCost | None:
+        """Return the chunk's own cost, or else its file's or its data set's if that predicts half of `min_seconds`.
+
+        The cost of another file applies only if it divides nothing, or if it is typical of the job.
+        """
         if cost := self._cost_by_index.get(chunk.index):
             return cost
-        cost = self._cost_by_dataset.get(chunk.dataset)
-        return cost if cost and 2 * _predict_seconds(cost, chunk) >= call_seconds else None
+        cost = self._cost_by_file.get((chunk.dataset, chunk.file.name))
+        if cost is None and (cost := self._cost_by_dataset.get(chunk.dataset)):
+            is_typical = _predict_seconds(cost, chunk) <= 1.5 * forecast.chunk_seconds
+            cost = cost if is_typical or not self._choose_division(cost, chunk, forecast, 0.0) else None
+        return cost if cost and 2 * _predict_seconds(cost, chunk) >= min_seconds else None
+
+    def _choose_division(
+        self, cost: CallCost, chunk: Chunk, forecast: RunForecast, call_seconds: float
+    ) -> ChunkDivision | None:
+        seconds = _predict_seconds(cost, chunk)
+        is_early = seconds >= min(MIN_PREDICTION_FACTOR * call_seconds, self._timeout)
+        depth = self._choose_depth(cost, chunk) if is_early else 0
+        if self._shortens_calls and not cost.draws_numbers:
+            depth = max(depth, _choose_shared_depth(cost, chunk, call_seconds, 1 + forecast.count_idle_slots()))
+        return _build_division(chunk, depth, seconds)
 
     def _choose_depth(self, cost: CallCost, chunk: Chunk) -> int:
         """A seed depends on the first entry of its call, so random numbers would depend on the timing."""

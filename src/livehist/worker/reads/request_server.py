@@ -43,4 +43,5 @@ class RequestServer:
         except LivehistError as error:
             await channel.send(ReadReply(str(error)))
         else:
+            self.read_requested_at = math.inf  # A suspended executor takes a large reply only once it is resumed.
             await channel.send(ReadReply(sizes=tuple(map(len, buffers))), buffers)
