@@ -176,6 +176,8 @@ class MasterServer:
     async def _lead(self, store: FencedStore) -> None:
         """Serve until the term ends, which raises `UnavailableError`."""
         blobs = self._open_blobs(store.term)
+        for replica in blobs.replicas:  # Until it has answered, no write waits for a predecessor that may be silent.
+            replica.is_reachable = replica.address != self._election.replaced_address
         self._leader = Leader(self._settings, store, blobs, self._plans, self._network, self._results)
         self._leader.tasks.spawn(self._peers.check_majority(blobs.replicas))
         self._leader.tasks.spawn(self._hold_lease(store))

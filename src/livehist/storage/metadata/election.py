@@ -90,6 +90,7 @@ class Election:
     ) -> None:
         self.leader_address: str | None = None
         self.proposed_term = 0  # the latest of this process
+        self.replaced_address: str | None = None  # of that term's predecessor, unless it had resigned
         self._metadata = metadata
         self._run_renewals = run_renewals or (lambda send_renewals: send_renewals(metadata))
         self._probe_master = probe_master
@@ -233,6 +234,7 @@ class Election:
         logger.info("%s proposes term %d", self._name, record.term)
         writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
         self.proposed_term, self._proposed_at = record.term, get_time()
+        self.replaced_address = self.leader_address
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
             if await self._metadata.transact(self._observed_entries, writes):
                 return record
