@@ -119,6 +119,8 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Shares and reserves on the masters](shares-and-reserves.md)
 - [Telling a silent leader from a busy one](client-failover.md)
 - [Failover at the design load](loaded-failover.md)
+- [Failover between two views](failover.md)
+- [Five masters](five-masters.md)
 - [Moving large payloads](bulk-transfer.md)
 - [Connections and bulk threads under load](transport-under-load.md)
 - [A whole cluster on one machine](local-cluster.md)

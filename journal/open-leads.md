@@ -31,10 +31,8 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Lead | Evidence |
 | --- | --- |
-| After a change of the leader, a worker's drain can succeed while the only other copies are on one worker and a drained sub-master. All three copies were intact. | `test_drain_of_a_submaster_is_withdrawn_if_it_fails_and_else_outlasts_its_leader` failed once at d38844b7, at a load of 50. A shortened form failed in 1 of 24 runs at 94c0d2c and 0 of 24 at 02cd9ae0. The cause is unknown; `choose_replicas` may keep the sub-master when both nodes drain. |
 | Chunks of 5 s often stay undivided if only a third of the files are that slow. | An independent model's fault runs |
 | A script's function whose class body reads a global raises `NameError` on workers. | The same model; not compared with 94c0d2c |
 | A query whose chunks crash under ROOT's signal handler had not ended after 10 minutes. | Each attempt takes about 5 s. |
 | The jobs of a `pool run` that was killed stay until their time limit. | On Slurm |
-| `tests/history` passes `chunk_size`, so no committed test divides chunks while real processes fail. | |
 | After the next change of `INTERPRETATION_VERSION`, the background scan would hash files that were registered by their storage's checksum, and store their indexes under the wrong key. | From the source |

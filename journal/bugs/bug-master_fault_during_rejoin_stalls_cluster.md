@@ -4,7 +4,7 @@
 - **Symptom:** If the leader is killed while a master with an empty disk is an etcd learner, no view is served until it
   returns, although two masters run.
 - **Cause:** The two voters are both needed for a quorum, and so for the learner's promotion.
-- **Status:** Open. Before the old member's removal commits, no safe fix exists. After it, the stall
+- **Status:** Absent with [five masters](../five-masters.md). With three, open. Before the old member's removal commits, no safe fix exists. After it, the stall
   [follows from the rule](#the-window-after-the-removal) that an empty disk catches up before it votes.
 
 | Option | Why it was rejected |

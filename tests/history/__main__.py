@@ -34,13 +34,17 @@ def run_locally(
     long: bool = False,
     first_site_size: int = WORKERS_PER_SITE,
     strict_lag: bool = True,
+    master_count: int = 3,
+    pools: bool = False,
 ):
     """Start a cluster on this machine, inject 17 faults per round of 70 s under load, and check the history.
 
     --long selects the long workload, and adds drains. A site of over 12 workers reduces large results in two stages.
+    Five masters get 7 more faults per round. --pools adds pool workers, and a user whose chunks are divided.
     """
     output_directory.mkdir(parents=True)
     options = {"is_long": long, "first_site_size": first_site_size, "has_strict_lag": strict_lag}
+    options |= {"master_count": master_count, "has_pools": pools}
     _exit_with_report(run_fault_test(output_directory.resolve(), seed, round_count, site_count, **options))
 
 

@@ -79,10 +79,12 @@ class CombinedAnalysis:
     cpu_seconds: float = 0.0
     slow_until: float = math.inf
     bytes_per_event: int = 0
+    seconds_per_event: float = 0.0  # Only such a cost makes workers divide a chunk.
 
     def __call__(self, events):
         np.ones(len(events) * self.bytes_per_event, np.uint8)
         time.sleep(max(0.0, min(self.delay_seconds, self.slow_until - time.time())))
+        time.sleep(len(events) * self.seconds_per_event)
         cpu_deadline = time.process_time() + self.cpu_seconds
         while time.process_time() < cpu_deadline and time.time() < self.slow_until:
             sum(range(10_000))

@@ -50,7 +50,10 @@ def _iter_range_errors(layout, query, view):
     total_count = file_count * _count_events_per_file(layout, query)
     covered_count, missing_count = (int(counts.sum()) * layout.chunk_size for counts in (covered, missing))
     for file_index, entry in view.get("splits", []):
-        if not query.submission.get("exceeds_memory"):
+        if query.submission.get("may_divide"):
+            if not covered.reshape(layout.file_count, -1)[file_index].any():
+                yield f"file {file_index} is split at {entry}, although none of its events is covered"
+        elif not query.submission.get("exceeds_memory"):
             yield f"file {file_index} is split at {entry}, although its chunks fit in memory"
         elif not covered[layout.get_chunk_index(file_index, entry)]:
             yield f"the split of file {file_index} at {entry} is outside the coverage"
@@ -86,6 +89,8 @@ def check_contents(history, reference):
                 history.statistics[f"distinct outputs: {key}"] += 1
                 if query.submission.get("sample"):
                     expected = reference.compute_sampled_output(key, chunks)
+                elif query.submission.get("may_divide"):
+                    expected = reference.sum_calls(key, query.layout.list_divided_calls(chunks, view["splits"]))
                 else:
                     expected = reference.compute_output(key, chunks, view.get("splits"))
                 if digest != compute_digest(expected):

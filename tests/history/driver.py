@@ -17,15 +17,18 @@ FAULT_SEQUENCES = (
     [*(("submaster", kind) for kind in (*NODE_KINDS, "full_disk")), ("site", "slow_link")],
     [("worker", kind) for kind in NODE_KINDS],
 )
+# With five masters, this one runs too, so that two masters have faults at once.
+SECOND_MASTER_SEQUENCE = [("master", kind) for kind in ("kill", "pause", "empty_disk") * 2 + ("full_disk",)]
 FAULT_SEQUENCES_WITH_DRAIN = [[*sequence, (sequence[0][0], "drain")] for sequence in FAULT_SEQUENCES]
 ROUND_SECONDS = 70.0
 DURATION_RANGE_SECONDS = (1.0, 7.0)  # On both sides of the leases and failure detectors.
 SNAPSHOT_AGE_SECONDS = 3.0
 LEADER_PROBABILITY = 0.75
-# Losing two masters' disks at once is outside the failure model. Until this long after one replacement, the next
-# replaces the same master's disk again.
+# Losing a majority of the masters' disks at once is outside the failure model. Until this long after one replacement,
+# the next of that sequence replaces the same master's disk again.
 CATCH_UP_SECONDS = 45.0
 # The number of masters that reboot together, in each step after the last round. The leader is always among them.
+# The last step has all masters, however many there are.
 REBOOT_COUNTS = (1, 2, 3)
 REBOOT_INTERVAL_SECONDS = 5.0
 LINK = {"rtt_ms": 40, "mbit_s": 1000}
@@ -60,8 +63,6 @@ class FaultDriver:
         self._root_by_worker = root_by_worker
         self._client = cluster.connect()
         self._locks = {node.name: threading.Lock() for node in cluster.nodes}
-        self._replaced_master = None
-        self._replaced_at = -math.inf
 
     def run_schedule(self, seed, round_count, sequences=FAULT_SEQUENCES):
         """Return once every fault has been injected and has ended."""
@@ -70,8 +71,8 @@ class FaultDriver:
             list(pool.map(self._run_sequence, schedules))
 
     def run_reboots(self):
-        """A rebooted master waits for both peers, and the one with the earliest log also for a commit of theirs."""
-        for count in REBOOT_COUNTS:
+        """A rebooted master waits for its peers, and one with an early log also for a commit of theirs."""
+        for count in (*REBOOT_COUNTS[:-1], None):
             leader = self._client.get_cluster_status().leader
             time.sleep(REBOOT_INTERVAL_SECONDS)
             masters = [node for node in self._cluster.nodes if node.role == "master"]
@@ -85,19 +86,20 @@ class FaultDriver:
                 stack.enter_context(faults.reboot_masters(self._cluster, masters))
 
     def _run_sequence(self, schedule):
-        start = time.monotonic()
+        start, replaced_master, replaced_at = time.monotonic(), None, -math.inf
         for fault in schedule:
             time.sleep(max(0.0, start + fault.offset - time.monotonic()))
-            node = self._select_node(fault)
+            is_catching_up = _replaces_master_disk(fault) and time.monotonic() < replaced_at + CATCH_UP_SECONDS
+            node = replaced_master if is_catching_up else self._select_node(fault)
             if fault.role == "site":
                 self._inject_site_fault(fault, node.site)
             else:
                 with self._locks[node.name]:
                     self._inject_node_fault(fault, self._cluster.get_node(node.name))
+            if _replaces_master_disk(fault):
+                replaced_master, replaced_at = node, time.monotonic()
 
     def _select_node(self, fault):
-        if _replaces_master_disk(fault) and time.monotonic() < self._replaced_at + CATCH_UP_SECONDS:
-            return self._replaced_master
         if fault.role in ("master", "site") and fault.targets_leader:
             return self._cluster.get_node(self._client.get_cluster_status().leader)
         role = "submaster" if fault.role == "site" else fault.role
@@ -123,8 +125,6 @@ class FaultDriver:
             self._create_node_fault(fault.kind, node, snapshot_directory),
         ):
             time.sleep(fault.duration)
-        if _replaces_master_disk(fault):
-            self._replaced_master, self._replaced_at = node, time.monotonic()
 
     def _create_node_fault(self, kind, node, snapshot_directory):
         match kind:

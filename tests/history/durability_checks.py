@@ -33,11 +33,15 @@ def check_executions(history, has_all_logs):
         if query.submission.get("sample"):
             calls, lacks_start = history.layout.list_calls(lacks_start), np.zeros_like(lacks_start)
             lacks_start[[layout.get_chunk_index(file_index, start) for file_index, start, _ in calls]] = True
-        history.statistics["chunks saved"] += int(lacks_start.sum())
+        history.statistics["divisible events saved" if query.submission.get("may_divide") else "chunks saved"] += int(
+            lacks_start.sum()
+        )
         history.statistics["chunk starts"] += len(query.executions)
-        for time, node, chunk_index in query.executions:
-            if (delay := time - save_times[chunk_index]) <= tolerance:
-                lacks_start[chunk_index] = False
+        for time, node, chunk_index, chunk_count in query.executions:
+            indexes = slice(chunk_index, chunk_index + chunk_count)
+            history.statistics["subchunk starts"] += 1 < chunk_count < layout.events_per_file
+            if (delay := time - save_times[indexes].min()) <= tolerance:
+                lacks_start[indexes] = False
                 continue
             history.statistics["chunk starts after the save"] += 1
             history.record_maximum("latest chunk start after the save (s)", delay)
@@ -53,6 +57,7 @@ def check_executions(history, has_all_logs):
     logged_workers = {execution.node for query in history.queries for execution in query.executions}
     workers = history.list_confirmed("setup")[0]["site_by_worker"].keys()
     history.statistics["workers without a logged start"] = len(workers - logged_workers)
+    history.statistics["pool workers with a logged start"] = len(logged_workers - workers)
     if not history.statistics["chunk starts"]:
         yield Violation("evidence", "the history has no execution records")
 

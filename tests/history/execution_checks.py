@@ -5,9 +5,6 @@ import math
 from tests.history.durability_checks import LEASE_SECONDS
 from tests.history.order_checks import ACTIVE_STATUSES
 
-# A leader that is cut off together with a site renews that site's lease until its own expires.
-LEADER_LEASE_SECONDS = 3.0
-
 
 def _describe_execution(layout, execution):
     return f"{execution.node} started {layout.describe_chunk(execution.chunk_index)} at {execution.time:.3f}"
@@ -44,17 +41,20 @@ def check_ended_queries(history):
 
 
 def check_partitioned_sites(history):
-    """A site stops starting chunks within the `isolation_interval` of a partition, once both leases have expired."""
+    """A site stops starting chunks within the `isolation_interval` of a partition, once its lease has expired.
+
+    The WAN emulator does not cut off pool workers.
+    """
     site_by_worker, tolerance = history.list_confirmed("setup")[0]["site_by_worker"], history.clock_tolerance
     executions = [(query, execution) for query in history.queries for execution in query.executions]
     for fault in (fault for fault in history.list_confirmed("fault") if "isolation_interval" in fault):
         start, end = fault["isolation_interval"]
         for query, execution in executions:
-            if site_by_worker[execution.node] != fault["target"] or execution.time > end - tolerance:
+            if site_by_worker.get(execution.node) != fault["target"] or execution.time > end - tolerance:
                 continue
             delay = execution.time - start
             history.record_maximum("latest chunk start after a partition began (s)", delay)
-            if delay > LEADER_LEASE_SECONDS + LEASE_SECONDS + tolerance:
+            if delay > LEASE_SECONDS + tolerance:
                 text = f"{_describe_execution(query.layout, execution)}, {delay:.2f} s after its site was cut off"
                 yield query.build_violation("execution", None, text)
 

@@ -1,5 +1,6 @@
 """The records of one run, indexed for the checks."""
 
+import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
@@ -16,9 +17,12 @@ class Violation(NamedTuple):
 
 
 class Execution(NamedTuple):
+    """`chunk_count` exceeds 1 only in a query that may divide its chunks, where each event counts as one."""
+
     time: float
     node: str
     chunk_index: int
+    chunk_count: int = 1
 
 
 @dataclass(frozen=True)
@@ -55,6 +59,13 @@ class Layout:
         file_indexes, offsets = np.divmod(indexes * self.chunk_size, self.events_per_file)
         return list(zip(file_indexes.tolist(), (offsets + starts).tolist(), (offsets + stops).tolist(), strict=True))
 
+    def list_divided_calls(self, events, splits):
+        """Return (file index, start, stop) for each run of the boolean mask `events`, cut at `splits`."""
+        files = np.pad(events.reshape(self.file_count, -1), [(0, 0), (1, 1)])
+        boundaries = sorted({*map(tuple, np.argwhere(np.diff(files)).tolist()), *map(tuple, splits)})
+        pairs = itertools.pairwise(boundaries)
+        return [(index, start, stop) for (index, start), (_, stop) in pairs if files[index, start + 1]]
+
     def describe_chunk(self, chunk_index):
         file_index, offset = divmod(int(chunk_index), self.chunks_per_file)
         return f"file {file_index} [{offset * self.chunk_size}, {(offset + 1) * self.chunk_size})"
@@ -64,7 +75,7 @@ class Layout:
 class QueryHistory:
     """`responses` are the successful ones that state a sequence number, in ascending order of it.
 
-    A sample takes parts of clusters, so in its `layout` each event counts as a chunk.
+    A sample and a divided chunk take parts of clusters, so in their `layout` each event counts as a chunk.
     """
 
     submission: dict
@@ -98,7 +109,7 @@ class History:
                 self.records_by_type[record["type"]].append(record)
             elif record["file"].startswith(tuple(REPLICA_COUNT_BY_DIRECTORY)):  # Other traffic may share the logs.
                 fields = record["time"], record["node"], parse_file_name(record["file"])[1], record["start"]
-                executions_by_query_id[record["query_id"]].append(fields)
+                executions_by_query_id[record["query_id"]].append((*fields, record.get("stop")))
         self.layout = self._read_layout()
         self.queries = self._group_by_query(executions_by_query_id)
 
@@ -118,7 +129,9 @@ class History:
     def _group_by_query(self, executions_by_query_id):
         event_layout = replace(self.layout, chunk_size=1)
         queries = {
-            record["query_id"]: QueryHistory(record, event_layout if record.get("sample") else self.layout)
+            record["query_id"]: QueryHistory(
+                record, event_layout if record.get("sample") or record.get("may_divide") else self.layout
+            )
             for record in self.list_confirmed("submit")
         }
         responses = [record for name in ("view", "result", "control") for record in self.list_confirmed(name)]
@@ -127,8 +140,11 @@ class History:
         for control in self.records_by_type["control"]:
             queries[control["query_id"]].controls.append(control)
         for query_id, query in queries.items():
+            may_divide = query.submission.get("may_divide")
             query.executions = [
-                Execution(time, node, query.layout.get_chunk_index(file_index, start))
-                for time, node, file_index, start in executions_by_query_id.pop(query_id, [])
+                Execution(
+                    time, node, query.layout.get_chunk_index(file_index, start), stop - start if may_divide else 1
+                )
+                for time, node, file_index, start, stop in executions_by_query_id.pop(query_id, [])
             ]
         return list(queries.values())

@@ -180,9 +180,12 @@ class Recorder:
     def _submit_query(self, client, user, name, friends=()):
         analysis = user.build_analysis(derived_name=name, submitted_at=time.time())
         options = {"chunk_size": self._workload.chunk_size, "unavailable_timeout": user.unavailable_timeout}
+        if not user.has_chunk_size:
+            del options["chunk_size"]
         options |= {"friends": friends, "sample": user.sample}
         fields = {"name": name, "datasets": user.datasets, "keys": list(analysis.functions_by_key), **options}
         fields["exceeds_memory"] = analysis.bytes_per_event > 0
+        fields["may_divide"] = not user.has_chunk_size
         padding = random.Random(name).randbytes(self._metadata_bytes // (2 * len(user.datasets))).hex()
         metadata_by_dataset = {dataset.name: {"padding": padding} for dataset in user.datasets}
         with self._writer.record_interval("submit", **fields) as record:

@@ -92,7 +92,10 @@ class Reference:
 
     def compute_sampled_output(self, key, events):
         """Like `compute_output`, for a boolean mask of events."""
-        calls = self._layout.list_calls(events)
+        return self.sum_calls(key, self._layout.list_calls(events))
+
+    def sum_calls(self, key, calls):
+        """Like `compute_output`, for the (file index, start, stop) of each call of the analysis."""
         if key == "signature":
             return {name: _sum_exactly(rows) for name, rows in _tabulate_signatures(calls).items()}
         return _sum_exactly(np.array(list(itertools.starmap(_compute_range_spectrum, calls))))

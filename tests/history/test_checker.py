@@ -122,7 +122,7 @@ PERMITTED_CHANGES = {
     "none": {},
     "correct subtotals": {"view1": SUBTOTALS},
     "start within the lease of an ended query": {"duplicate": build_execution(4, 106.4)},
-    "start within the leases of a partitioned site": {"partition": build_partition("site0", 106.6, 120)},
+    "start within the lease of a partitioned site": {"partition": build_partition("site0", 109.6, 120)},
     "start during another site's partition": {"partition": build_partition("site1", 101, 120)},
     "start after a partition": {"partition": build_partition("site0", 102, 111.9)},
     "duplicate within the lease": {"duplicate": build_execution(0, 104.4)},
@@ -175,7 +175,7 @@ VIOLATING_CHANGES = {
     "saved chunk started again": ("redone", {"duplicate": build_execution(0, 104.6)}),
     "saved chunk never started": ("evidence", {"start3": None}),
     "start after the query's end": ("execution", {"duplicate": build_execution(4, 106.6)}),
-    "start at a partitioned site": ("execution", {"partition": build_partition("site0", 106.4, 120)}),
+    "start at a partitioned site": ("execution", {"partition": build_partition("site0", 109.4, 120)}),
     "commit time after the response": ("evidence", {"view1": {"committed_at": 103}}),
     "no audit": ("evidence", {"audit": None}),
     "failed second audit": (
@@ -317,6 +317,29 @@ def test_sampled_query_is_checked_by_call(correct_records, listed_stop, content_
     records += [build_sampled_view(1, listed_stop, content_stop), build_sampled_view(2, 600, 600)]
     history = History(records + [fields | {"time": time, "start": start} for time, start in starts])
     violations = [*check_samples(history), *check_contents(history, reference), *check_executions(history, True)]
+    assert {violation.rule for violation in violations} == expected_rules
+
+
+@pytest.mark.parametrize(
+    ("splits", "starts", "expected_rules"),
+    [
+        ([1000, 1250], [], set()),
+        ([1000], [], {"contents"}),
+        ([1000, 1250], [(120, 0, 2000)], {"redone"}),
+        ([1000, 1250], [(120, 0, 1000)], set()),
+    ],
+    ids=["correct", "an unlisted split", "the divided chunk is repeated", "an unsaved subchunk starts"],
+)
+def test_divided_query_is_checked_by_event(correct_records, reference, splits, starts, expected_rules):
+    name, calls = format_file_name("single", 0), [(0, 1000, 1250), (0, 1250, 2000), (1, 0, 2000)]
+    ranges = [("data", name, 1000, 2000), ("data", format_file_name("single", 1), 0, 2000)]
+    view = correct_records["view1"] | {"keys": KEYS[:2], "coverage": encode_ranges(ranges)}
+    view["digests"] = {key: compute_digest(reference.sum_calls(key, calls)) for key in KEYS[:2]}
+    records = [correct_records["setup"], correct_records["submit"] | {"may_divide": True}]
+    records += [view | {"splits": [[0, entry] for entry in splits]}, build_execution(4, 100) | {"stop": 2000}]
+    for time, start, stop in [(100, 1000, 1250), (100, 1250, 2000), *starts]:
+        records.append(build_execution(0, time) | {"start": start, "stop": stop})
+    violations = [*check_contents(history := History(records), reference), *check_executions(history, True)]
     assert {violation.rule for violation in violations} == expected_rules
 
 

@@ -37,7 +37,7 @@ class User:
     """Submits one query after another, or only one if `is_repeating` is false.
 
     With `arrival_seconds`, queries instead arrive at random with that mean interval, whether or not others have ended.
-    `costs` are arguments of `CombinedAnalysis`.
+    `costs` are arguments of `CombinedAnalysis`. Without `has_chunk_size`, each file is one chunk, which may be divided.
     """
 
     name: str
@@ -53,6 +53,7 @@ class User:
     sample: float | None = None
     slow_seconds: float = math.inf
     costs: dict = field(default_factory=dict)
+    has_chunk_size: bool = True
 
     def build_analysis(self, derived_name=None, submitted_at=0.0):
         functions_by_key = {"signature": analyses.process_signature, **self.functions_by_key}
@@ -93,6 +94,12 @@ def build_small_workload(file_count):
         User("skim", [build_dataset("replicated", 0, eighth)], {}, 0.2, idle_seconds=1.0, writes_skim=True),
     ]
     return Workload(file_count, SMALL_EVENTS_PER_FILE, SMALL_CHUNK_SIZE, users)
+
+
+def build_dividing_user():
+    """A whole file takes 12 s."""
+    dataset, costs = build_dataset("replicated", 0, 3), {"seconds_per_event": 12 / SMALL_EVENTS_PER_FILE}
+    return User("divided", [dataset], {"spectrum": process_spectrum}, costs=costs, has_chunk_size=False)
 
 
 def build_long_workload(worker_count, seconds, hungry_chunk_bytes=HUNGRY_CHUNK_BYTES, uses_cpu=True):
