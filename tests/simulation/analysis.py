@@ -2,9 +2,11 @@
 
 import math
 import zlib
+from itertools import count, pairwise, takewhile
 
 from livehist.errors import ProtocolError
 from livehist.model.subchunks import RANKS_PER_CHUNK
+from livehist.outputs.encoding.segment_groups import is_segment_group
 from livehist.outputs.partial import Partial
 from tests.simulation.divisions import get_chunk, get_defect
 
@@ -43,6 +45,23 @@ def get_nominal_size(partial):
 
 def decode_partial(content):
     return Partial.decode(bytearray(content))
+
+
+def decode_partials(contents):
+    """Each of `contents` begins a partial, or continues that of its predecessor."""
+    starts = [index for index, content in enumerate(contents) if not index or not is_segment_group(content)]
+    return [decode_partial(b"".join(contents[start:stop])) for start, stop in pairwise([*starts, len(contents)])]
+
+
+def find_logged_batch(blobs, name):
+    """Return the batch of which `name` is a part, if `blobs` have all of it."""
+    name = name.partition("+")[0]
+    later_names = list(takewhile(blobs.__contains__, (f"{name}+{index}" for index in count(1))))
+    if name not in blobs:
+        return None
+    batch = Partial.decode_first_part(bytearray(blobs[name]), 0)
+    batch.add_parts([bytearray(blobs[later]) for later in later_names], is_last=False)
+    return None if batch._segment_reader._missing else batch
 
 
 def measure_payload(content):

@@ -25,7 +25,13 @@ from livehist.model.codec import decode
 from livehist.model.queries import FailureKind, Status
 from livehist.model.subchunks import select_descendants
 from livehist.model.view import View
-from tests.simulation.analysis import compute_checksum, compute_weight, decode_partial
+from tests.simulation.analysis import (
+    compute_checksum,
+    compute_weight,
+    decode_partial,
+    decode_partials,
+    find_logged_batch,
+)
 from tests.simulation.derived_checks import DerivedChecker, reports_lost_files
 from tests.simulation.divisions import get_chunk, get_defect, get_plan_index, list_all_chunks
 from tests.simulation.kernel import Violation
@@ -109,8 +115,8 @@ class Checker:
         self._world.trace(f"{host} FSYNC {name}")
         if self._blob_contents.setdefault(name, content) != content:
             raise Violation("invariant", f"{host} wrote different content under the existing name {name}")
-        if host.role == "submaster":
-            history, batch = self.histories[name[:16]], decode_partial(content)
+        if host.role == "submaster" and (batch := find_logged_batch(host.disk.blobs, name)):
+            history = self.histories[name[:16]]
             _check_outputs(history.query, batch.coverage, batch.outputs.to_user(), f"batch {name}")
             _check_splits(history.query, batch, f"batch {name}")
             history.logged_chunks |= batch.coverage
@@ -216,7 +222,7 @@ class Checker:
             raise Violation("P2", f"{subject} saves chunks {format_value(unlogged)}, which no sub-master has fsynced")
         if state.info.usage.chunk_count > history.chunk_start_count:
             raise Violation("invariant", f"{subject} counts more chunks than were run, so a notice was applied twice")
-        partials = [decode_partial(self._blob_contents[name]) for name in state.blobs]
+        partials = decode_partials([self._blob_contents[name] for name in state.blobs])
         if sorted(index for partial in partials for index in partial.coverage) != list(state.coverage):
             raise Violation("P1", f"the blobs of {subject} do not partition its coverage")
         ranges = sorted(history.query.plan.list_ranges(state.coverage))

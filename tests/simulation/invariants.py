@@ -73,7 +73,8 @@ def _list_resources(host):
         resources["protected blobs"] = sorted(leader._blobs.get_protected_names())
     elif host.role == "submaster":
         resources["outboxes"] = list(server._machine._outboxes)
-        resources["deliveries"] = len(server._deliveries)
+        resources["deliveries"] = len(server._sender._deliveries)
+        resources["parts"] = [*server._receiver.arrivals, *server._sender._predictions, *server._sender._part_names]
         resources["packets"] = sum(map(len, parent._packets._queues.values()))
         resources["busy slots"] = parent.count_busy_slots()
         resources["offers"] = sum(map(len, parent._packets._offers.values()))

@@ -6,7 +6,7 @@ from livehist.errors import LivehistError, UnavailableError
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetShard, SumShard
+from livehist.model.node_messages import DeliverPart, DeliverPartial, GetShard, SumShard
 from livehist.transport.connection import TRAILER_INTERVAL_SECONDS
 from livehist.transport.interface import Request, Response
 from tests.simulation.analysis import measure_payload
@@ -26,6 +26,16 @@ def draw_latency(world, source, target):
         latency += world.draw_delay(2.0, 10.0)
         world.disturb_hosts((source, target), latency)
     return latency
+
+
+async def _read_continuation(continuation, payload):
+    """Append its payloads to `payload`, and return its message."""
+    async for item in continuation:
+        if isinstance(item, Message):
+            message = item
+        else:
+            payload += b"".join(item)
+    return message
 
 
 class SimulatedNetwork:
@@ -156,11 +166,18 @@ class Call:
         try:
             user = None if token is None else await server.authenticate_user(token)
             reply = await server.handle_request(Request(message, bytearray(self._payload), user))
+            if reply.deferred is not None:
+                reply = await self._wait_with_trailers(reply.deferred)
         except LivehistError as error:
             outcome, byte_count = type(error)(str(error)), 0
         else:
-            payload = bytearray().join(reply.payload)
-            response = await self._wait_for_trailer(reply.message)
+            payload, response = bytearray().join(reply.payload), reply.message
+            if isinstance(response, asyncio.Future):
+                response = await self._wait_with_trailers(asyncio.shield(response))
+            if reply.continuation is not None:
+                world.counts["view sent during its commit"] += 1
+                reading = asyncio.create_task(_read_continuation(reply.continuation, payload))
+                response = await self._wait_with_trailers(reading)
             outcome, byte_count = Response(decode(encode(response), Message), payload), measure_payload(payload)
             self._announce_step(message, response)
         if world.is_tracing:
@@ -170,18 +187,18 @@ class Call:
         else:
             self._send_outcome(outcome, byte_count)
 
-    async def _wait_for_trailer(self, message):
-        """As in the TCP transport, the caller does not time out while the message of a reply is pending."""
-        if not isinstance(message, asyncio.Future):
-            return message
-        self._world.counts["view sent during its commit"] += 1
-        while not (await asyncio.wait([message], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+    async def _wait_with_trailers(self, task):
+        """As in the TCP transport, the caller does not time out meanwhile, and its disconnection cancels `task`."""
+        while not (await asyncio.wait([task], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+            if self._outcome.done() or not self._network.process.is_alive:
+                task.cancel()
+                raise UnavailableError("the caller has disconnected")
             self._transfer_bytes(self._target, self._source, 0, lambda: None)
-        return message.result()
+        return task.result()
 
     def _announce_step(self, request, response):
         world, target = self._world, self._target
-        if isinstance(request, DeliverPartial):
+        if isinstance(request, DeliverPartial | DeliverPart):
             step = "batch received" if target.role == "master" else "partial received"
         elif isinstance(request, GetShard | SumShard):
             step = "shard sent" if isinstance(request, GetShard) else "shard summed"

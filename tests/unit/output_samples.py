@@ -1,5 +1,6 @@
 """Sample outputs and merge schedules for the tests of outputs."""
 
+import math
 from collections import Counter
 
 import hist
@@ -7,12 +8,30 @@ import numpy as np
 from pyroaring import BitMap
 
 from livehist import Column
+from livehist.merging.handles import EncodedPartial, Part
+from livehist.merging.part_stream import PartStream
+from livehist.outputs.encoding.partial_codec import PartEncoder
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 
 
 def create_partial(value, rank=0):
     return Partial(BitMap([rank]), Outputs.from_user(value, rank))
+
+
+def build_encoded(*contents, handle=None):
+    """Return an `EncodedPartial` with one part for each list of buffers."""
+    parts = list(map(Part.from_content, contents))
+    return EncodedPartial.from_parts(handle or Partial(), PartStream(len(parts), parts), parts[0].checksum)
+
+
+def encode_partial(partial, part_bytes=math.inf):
+    encoder = PartEncoder(partial.fields, part_bytes)
+    return build_encoded(*map(encoder.encode_part, range(len(encoder.list_requirements()))), handle=partial)
+
+
+async def decode_encoded(encoded):
+    return Partial.decode(*(b"".join(part.content) for part in await encoded.parts.list_parts()))
 
 
 def transmit_partial(partial, **options):

@@ -351,8 +351,9 @@ class Query:
         response = self._poll_view(after_sequence, wait_seconds, deadline, base_content_id=base.content_id, **fields)
         if response is None:
             return None
-        content = base.apply_difference(header := response.get_message(ViewHeader), response.payload)
-        partial = Partial.decode(content.content)
+        header = response.get_message(ViewHeader)
+        content = base.apply_difference(header, [response.payload, *response.later_payloads])
+        partial = Partial.decode(*content.parts)
         if content.content_id:
             self._content = ViewContent() if header.info.status.is_final else content
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)

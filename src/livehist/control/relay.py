@@ -12,14 +12,13 @@ from livehist.control.commands import H, Merge
 from livehist.control.job_errors import build_job_failure
 from livehist.control.uplink import Uplink
 from livehist.merging.interface import PartialLostError
-from livehist.model.codec import Buffer, count_bytes, decode, encode
+from livehist.model.codec import decode, encode
 from livehist.model.node_messages import ArtifactsPending, GetArtifacts
 from livehist.model.queries import ChunkFailure
 from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network, Reply
 
 CALL_TIMEOUT_SECONDS = 5.0
-MIN_DELIVERY_BYTES_PER_SECOND = 2e6  # For a receiver that spills or verifies a payload on a busy machine.
 
 
 class MergingMachine(Protocol[H]):
@@ -46,11 +45,6 @@ async def perform_merge(
     with isolate_merge_errors(machine, merge), metrics.MERGE_SECONDS.time():
         return await merge_partials(partials) if partials[1:] else partials[0]
     return None
-
-
-def compute_delivery_timeout(content: list[Buffer]) -> float:
-    """It starts again while the parent sends no directives either, as when its process is paused."""
-    return CALL_TIMEOUT_SECONDS + count_bytes(content) / MIN_DELIVERY_BYTES_PER_SECOND
 
 
 class ArtifactCache:

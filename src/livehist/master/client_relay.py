@@ -46,7 +46,7 @@ class ClientRelay:
         message = RelayedRequest(token, encode(request.message))
         call = self._network.call(address, message, [request.payload], timeout=CALL_TIMEOUT_SECONDS)
         response = await run_with_background(call, self._check_leader(address))
-        return Reply(response.message, [response.payload])
+        return Reply(response.message, [response.payload, *response.later_payloads])
 
     async def _check_leader(self, address: str) -> None:
         while self._get_leader_address() == address:

@@ -47,6 +47,7 @@ from livehist.master.workers import WorkerTable
 from livehist.membership.pool_table import PoolTable
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.store import ResultStore
+from livehist.merging.transfer import Arrival, PartialReceiver
 from livehist.model.client_messages import DrainProgress, Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, Report
@@ -54,12 +55,12 @@ from livehist.model.derived_messages import HandOverFiles, LocateRoots, RootServ
 from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
 from livehist.model.node_messages import (
+    DeliverPart,
     DeliverPartial,
     GetArtifacts,
     LocateSubmaster,
     PreloadArtifacts,
     PreloadPlans,
-    Receipt,
     SubmasterAddress,
 )
 from livehist.model.queries import FailureKind, Status
@@ -113,6 +114,7 @@ class Leader:
         references = ReferenceIndex(self.catalog, self._table)
         self._term_log, self._foreign_sites = TermLog(store, settings.admin_token), ForeignSites()
         self._derived = manager.DerivedManager(store, self._term_log, references, self._stores, self.tasks)
+        self._receiver = PartialReceiver(self._machine.incarnation, self._announce_batch, self._accept_batch)
         self._runner = QueryRunner(
             self._table,
             self._machine,
@@ -239,8 +241,8 @@ class Leader:
             finally:
                 await confirmation
         match request.message:
-            case DeliverPartial() as delivery:
-                return Reply(await self._receive_batch(delivery, request.payload))
+            case DeliverPartial() | DeliverPart():
+                return await self._receiver.handle_request(request.message, request.payload)
             case LocateRoots(excluded_roots, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
             case LocateSubmaster(name):
@@ -290,20 +292,21 @@ class Leader:
     async def _get_artifact(self, digest: str) -> Buffer:
         return await self.catalog.url_indexes.find_index(digest) or await self._table.get_artifact(digest)
 
-    async def _receive_batch(self, delivery: DeliverPartial, payload: Buffer) -> Receipt:
-        job_id, site, batch = delivery.job_id, delivery.sender, EncodedPartial(delivery.summary, [payload])
-        if not await batch.is_intact():
-            return Receipt(self._machine.incarnation, is_accepted=False)
+    def _announce_batch(self, arrival: Arrival) -> None:
+        if (job := self._machine.jobs.get(arrival.delivery.job_id)) and job.has_plan:
+            self._get_committer(job.spec.id).announce_batch(arrival)
+
+    def _accept_batch(self, delivery: DeliverPartial, batch: EncodedPartial) -> bool:
+        job_id, site = delivery.job_id, delivery.sender
         if (job := self._machine.jobs.get(job_id)) and (not job.has_plan or self._get_committer(job_id).is_suspended):
             raise UnavailableError(f"the plan or the saved outputs of job {job_id} are not loaded")
         is_accepted = self._machine.accept_delivery(job_id, site, batch.coverage)
-        metrics.record_delivery(len(payload), is_accepted)
         if is_accepted:
             self._machine.jobs[job_id].times.workers.record_batch(batch.coverage)
             with self._machine.isolate_errors(job_id):
                 self._machine.flush_schedules[job_id].statistics.record_batch(delivery, batch.byte_count)
                 self._get_committer(job_id).add_batch(site, batch)
-        return Receipt(self._machine.incarnation, is_accepted)
+        return is_accepted
 
     def _tick(self) -> None:
         machine, now = self._machine, get_time()

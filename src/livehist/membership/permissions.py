@@ -6,13 +6,14 @@ from livehist.model.control_messages import Probe, Report
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile, LocateRoots
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, GetShard, SumShard
+from livehist.model.node_messages import DeliverPart, DeliverPartial, GetArtifacts, GetShard, SumShard
 from livehist.model.pool_messages import DescribeSite
 from livehist.transport.pool_workers import split_worker_address
 
 # Those that name no sender. `is_permitted` checks the others.
 _ANONYMOUS_TYPES = (
     CopyFile,
+    DeliverPart,
     DescribeSite,
     GetArtifacts,
     GetShard,

@@ -8,7 +8,7 @@ from livehist.model.codec import Buffer
 
 
 class PartialLostError(UnavailableError):
-    """A merge process has ended, and its partials with it."""
+    """A merge process has ended, and its partials with it, or the transfer of a partial has ended early."""
 
 
 class MergeProcess(Protocol):

@@ -14,10 +14,10 @@ from cachetools import LRUCache, TTLCache
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
+from livehist.merging.handles import PartialHandle
 from livehist.merging.interface import MergeProcess, MergeProcessFactory, PartialLostError
-from livehist.merging.table import Call, Compute, Decode, Outcome, Read
+from livehist.merging.table import AddPart, Call, Compute, Decode, Outcome, Read
 from livehist.model.codec import Buffer
-from livehist.outputs.partial import Partial
 from livehist.tasks import get_time
 
 LIGHT_PROCESS_INDEX = 0
@@ -80,12 +80,27 @@ class MergePool:
         self._index_by_active_owner.pop(owner, None)
 
     async def decode_partial(
-        self, owner: str, member: PoolMember, content: Sequence[Buffer], expected_coverage: BitMap | None
+        self,
+        owner: str,
+        member: PoolMember,
+        content: Sequence[Buffer],
+        source_id: int | None,
+        expected_coverage: BitMap | None,
     ) -> RemotePartial:
-        return await self._create_partial(owner, member, Decode(next(self._keys), expected_coverage), content, ())
+        call = Decode(next(self._keys), source_id, expected_coverage)
+        return await self._create_partial(owner, member, call, content, ())
+
+    async def add_part(self, owner: str, partial: RemotePartial, content: Sequence[Buffer], is_last: bool) -> int:
+        call = self._call_process(owner, partial.member, AddPart(partial.key, is_last), content, [partial])
+        segment_count: int = (await self._shield_call(asyncio.create_task(call)))[0]
+        return segment_count
 
     async def compute_partial(
-        self, owner: str, function: Callable[..., Partial], inputs: Sequence[RemotePartial], arguments: tuple[Any, ...]
+        self,
+        owner: str,
+        function: Callable[..., PartialHandle],
+        inputs: Sequence[RemotePartial],
+        arguments: tuple[Any, ...],
     ) -> RemotePartial:
         """All `inputs` must be in one process."""
         call = Compute(next(self._keys), function, [item.key for item in inputs], arguments)

@@ -10,23 +10,30 @@ from typing import Any, NamedTuple
 
 from pyroaring import BitMap
 
-from livehist.merging.handles import decode_partial
+from livehist.merging.handles import PartialHandle, decode_first_part
 from livehist.model.codec import Buffer
-from livehist.outputs.partial import Partial
 
 
 class Decode(NamedTuple):
     """Store the payload under `key`. The outcome's value is `(coverage, byte_count, entry_count)`."""
 
     key: int
+    source_id: int | None
     expected_coverage: BitMap | None
+
+
+class AddPart(NamedTuple):
+    """Pass the payload to `Partial.add_parts`, whose result is the outcome's value."""
+
+    key: int
+    is_last: bool
 
 
 class Compute(NamedTuple):
     """Store `function(partials, *arguments)` under `key`. The outcome is that of `Decode`."""
 
     key: int
-    function: Callable[..., Partial]
+    function: Callable[..., PartialHandle]
     input_keys: list[int]
     arguments: tuple[Any, ...]
 
@@ -39,7 +46,7 @@ class Read(NamedTuple):
     arguments: tuple[Any, ...]
 
 
-Call = Decode | Compute | Read
+Call = Decode | AddPart | Compute | Read
 
 
 class Outcome(NamedTuple):
@@ -51,7 +58,7 @@ class PartialTable:
     """Thread-safe, provided that no call changes a partial that another one uses."""
 
     def __init__(self) -> None:
-        self.partials: dict[int, Partial] = {}
+        self.partials: dict[int, Any] = {}  # Each is a `Partial` or an `Encoding`.
 
     def serve_call(self, request: Buffer, payload: Buffer) -> tuple[bytes, list[Buffer]]:
         """Return the pickled `Outcome` of the pickled `Call`, and its payload."""
@@ -68,8 +75,10 @@ class PartialTable:
     def _execute_call(self, call: Call, payload: Buffer) -> tuple[Any, list[Buffer]]:
         if isinstance(call, Read):
             return call.function(self.partials[call.key], *call.arguments)
+        if isinstance(call, AddPart):
+            return self.partials[call.key].add_parts([payload], call.is_last), []
         if isinstance(call, Decode):
-            partial = decode_partial(payload, call.expected_coverage)
+            partial: PartialHandle = decode_first_part(payload, call.source_id, call.expected_coverage)
         else:
             partial = call.function([self.partials[key] for key in call.input_keys], *call.arguments)
         self.partials[call.key] = partial

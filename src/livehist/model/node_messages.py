@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 from enum import StrEnum
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from pyroaring import BitMap
 
 from livehist.model.message import Message
@@ -18,7 +19,7 @@ class FlushReason(StrEnum):
 
 
 class PartialSummary(Struct, frozen=True, array_like=True):
-    """The properties of a `Partial`, and the checksum of its encoding."""
+    """The properties of a `Partial`, and the checksum of the first part of its encoding."""
 
     coverage: BitMap
     byte_count: int
@@ -27,7 +28,7 @@ class PartialSummary(Struct, frozen=True, array_like=True):
 
 
 class DeliverPartial(Message):
-    """From a child to its parent. The payload is an encoded `Partial`.
+    """From a child to its parent. The payload is the first part of an encoded `Partial`.
 
     A sub-master adds why it sealed the batch, and the bytes that it received from its workers for it.
     """
@@ -37,6 +38,16 @@ class DeliverPartial(Message):
     summary: PartialSummary
     reason: FlushReason = FlushReason.FINAL
     collected_bytes: int = 0
+    transfer_id: str = ""
+    part_count: Annotated[int, Meta(ge=1)] = 1
+
+
+class DeliverPart(Message):
+    """A later part of the `DeliverPartial` with `transfer_id`. The `index` after the last part seals the transfer."""
+
+    transfer_id: str
+    index: Annotated[int, Meta(ge=1)]
+    checksum: int = 0
 
 
 class Receipt(Message):

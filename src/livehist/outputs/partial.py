@@ -17,7 +17,14 @@ from livehist.model.derived_values import assign_shared_files
 from livehist.model.queries import QueryInfo
 from livehist.model.view import View
 from livehist.outputs.arrays.segmented import SegmentedArray
-from livehist.outputs.encoding.partial_codec import PartialFields, Splits, decode_partial, encode_partial
+from livehist.outputs.encoding.partial_codec import (
+    PartEncoder,
+    PartialFields,
+    Splits,
+    decode_first_part,
+    decode_later_part,
+)
+from livehist.outputs.encoding.segment_groups import SegmentReader
 from livehist.outputs.kernels.calls import PARAMETER_TYPES, load_kernel
 from livehist.outputs.kernels.object_code import KernelGroup
 from livehist.outputs.nodes.mapping import DictNode
@@ -40,6 +47,7 @@ class Partial:
     splits: Splits = field(default_factory=dict)  # The ascending entries at which memory forced a chunk to be split.
     moments: Outputs = field(default_factory=Outputs)  # See `chunk_moments`.
     derived: PartsByTarget = field(default_factory=dict)  # Only a worker daemon adds to it. Views omit it.
+    _segment_reader: SegmentReader | None = None  # After `decode_first_part`.
 
     def merge(self, other: "Partial") -> None:
         """Add `other`. After an `OverlapError` or an `OutputError`, this partial is unchanged."""
@@ -87,20 +95,34 @@ class Partial:
         `dense` makes the buffers views of long arrays, so that neither side packs or unpacks. It doubles the size, so
         set it only within a node. See journal/output-encoding.md.
         """
-        return encode_partial(
-            PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived), dense
-        )
+        return PartEncoder(self.fields, dense=dense).encode_part(0)
 
-    def encode_sections(self) -> list[Buffer]:
-        """Like `encode`, with a buffer for each array, segment or fragment, and one for its padding."""
-        fields = PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived)
-        return encode_partial(fields, dense=False, joins_body=False)
+    @property
+    def fields(self) -> PartialFields:
+        return PartialFields(self.coverage, self.outputs.root, self.splits, self.moments.root, self.derived)
 
     @classmethod
-    def decode(cls, buffer: Buffer) -> "Partial":
-        """Validate and decode `buffer`, or raise `ProtocolError`. The caller must not change it afterwards."""
-        coverage, root, splits, moments_root, derived = decode_partial(buffer)
-        return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived)
+    def decode(cls, buffer: Buffer, *later_parts: Buffer) -> "Partial":
+        """Validate and decode the parts, or raise `ProtocolError`. The caller must not change them afterwards."""
+        partial = cls.decode_first_part(buffer, 0)
+        partial.add_parts(later_parts, is_last=True)
+        return partial
+
+    @classmethod
+    def decode_first_part(cls, buffer: Buffer, source_id: int) -> "Partial":
+        """Until `add_parts` has supplied a segment, an operation on its values raises `MissingSegmentError`."""
+        (coverage, root, splits, moments_root, derived), reader = decode_first_part(buffer, source_id)
+        return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived, reader)
+
+    def add_parts(self, parts: Iterable[Buffer], is_last: bool) -> int:
+        """Return the number of segments that have arrived. Copies and sums of this partial receive them too."""
+        reader = self._segment_reader
+        assert reader is not None
+        for part in parts:
+            decode_later_part(reader, part)
+        if is_last:
+            reader.check_complete()
+        return reader.read_count
 
 
 def _build_user_outputs(outputs: Outputs, plan: ChunkPlan) -> Any:

@@ -20,7 +20,7 @@ from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer
-from livehist.submaster.rounds import Round
+from livehist.submaster.rounds import MAX_DIRECT_COUNT, Round
 
 HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
@@ -125,6 +125,20 @@ class SubmasterMachine:
             return False
         self._add_partial(job_id, partial)
         return True
+
+    def predict_batch(self, job_id: str, arriving: list[PartialHandle]) -> tuple[Batch, list[PartialHandle]] | None:
+        """Return the job's next batch and its partials, if it is due once those that are `arriving` are accepted."""
+        if job_id not in self.packetizer.jobs or (buffered := self._get_outbox(job_id).buffer.list_partials()) is None:
+            return None
+        partials, flush = buffered + arriving, self.packetizer.get_flush(job_id)
+        coverage = BitMap().union(*(partial.coverage for partial in partials))
+        is_disjoint = len(coverage) == sum(len(partial.coverage) for partial in partials)
+        if not (
+            flush.reason and is_disjoint and flush.awaited.issubset(coverage) and len(partials) <= MAX_DIRECT_COUNT
+        ):
+            return None
+        byte_count = sum(partial.byte_count for partial in partials)
+        return Batch(self._create_batch_name(job_id), job_id, coverage, flush.reason, byte_count), partials
 
     def finish_round(self, round_: Round, partial: PartialHandle, now: float) -> bool:
         if not self.packetizer.accept_round(round_, partial.coverage, now):
@@ -253,9 +267,12 @@ class SubmasterMachine:
             self._commands.append(merge)
         self.packetizer.set_merging_bytes(job_id, buffer.merging_bytes)
 
-    def _seal_batch(self, outbox: Outbox, merge: Merge[PartialHandle]) -> None:
+    def _create_batch_name(self, job_id: str) -> str:
         self._batch_count += 1
-        name = format_batch_name(merge.job_id, self.packetizer.incarnation, self._batch_count)
+        return format_batch_name(job_id, self.packetizer.incarnation, self._batch_count)
+
+    def _seal_batch(self, outbox: Outbox, merge: Merge[PartialHandle]) -> None:
+        name = self._create_batch_name(merge.job_id)
         batch = Batch(name, merge.job_id, merge.coverage, outbox.reason, outbox.collected_bytes, is_busy=True)
         outbox.batches.append(batch)
         outbox.collected_bytes = 0

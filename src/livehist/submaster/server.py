@@ -15,37 +15,39 @@ from livehist.control.commands import Merge, Send
 from livehist.control.relay import (
     CALL_TIMEOUT_SECONDS,
     ArtifactCache,
-    compute_delivery_timeout,
-    isolate_merge_errors,
     perform_merge,
 )
 from livehist.control.ticker import call_periodically
-from livehist.errors import AuthenticationError, InvalidRequestError, LivehistError, NotFoundError
+from livehist.errors import AuthenticationError
 from livehist.file_service.derived_service import FileServer
 from livehist.merging.handles import EncodedPartial, PartialHandle
 from livehist.merging.store import ResultStore
+from livehist.merging.transfer import Arrival, PartialReceiver
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
-from livehist.model.codec import Buffer, count_bytes
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.model.derived_messages import HandOverFiles, LocateRoots, RelayCall
 from livehist.model.files import Readers
 from livehist.model.members import Member
 from livehist.model.message import Message
-from livehist.model.node_messages import DeliverPartial, GetArtifacts, PartialSummary, PreloadArtifacts, Receipt
+from livehist.model.node_messages import (
+    DeliverPart,
+    DeliverPartial,
+    GetArtifacts,
+    PreloadArtifacts,
+)
 from livehist.outputs.partial import warm_up
 from livehist.storage.interface import BlobStore
+from livehist.submaster.batch_sender import BatchSender
 from livehist.submaster.machine import DeleteBatches, DeliverBatch, LogBatch, SubmasterMachine
-from livehist.submaster.outbox import Batch, parse_job_id
 from livehist.submaster.root_relay import handle_root_request
 from livehist.submaster.rounds import Round
 from livehist.submaster.shard_gather import perform_round
 from livehist.submaster.site_identity import SiteIdentity
-from livehist.system.checksum import compute_checksum
 from livehist.tasks import TaskSet, get_time
 from livehist.timeline.relay import TelemetryRelay
-from livehist.transport.interface import Network, OutgoingMessage, Reply, Request
+from livehist.transport.interface import Network, Reply, Request
 
 TICK_SECONDS = 0.05
 ARTIFACT_CACHE_BYTES = 512 * 1024**2
@@ -76,18 +78,22 @@ class SubmasterServer:
         self._identity = SiteIdentity(identity_file or IdentityFile())
         self._telemetry = TelemetryRelay()
         self._network = network
-        self._batch_log = batch_log
         self._results = results or ResultStore()
         self._file_service = file_service
         self._artifacts = ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES)
         self._tasks = TaskSet()
-        self._deliveries: dict[asyncio.Timeout, str] = {}  # The master address of each running delivery.
+        self._sender = BatchSender(
+            self._machine, network, batch_log, self._results, self._tasks, self._execute_commands
+        )
+        self._receiver = PartialReceiver(
+            self._machine.packetizer.incarnation, self._predict_batch, self._accept_partial
+        )
         self._is_recovered = False
         self._has_scheduled_commands = False
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)
-        await self._recover_batches()
+        await self._sender.recover_batches()
         self._is_recovered = True
         self._tasks.spawn(call_periodically(self._tick, TICK_SECONDS))
         await self._tasks.supervise()
@@ -102,7 +108,7 @@ class SubmasterServer:
             case Directive():
                 self._machine.receive_directive(message, get_time())
                 self._identity.adopt_directive(message, self._tasks)
-                self._cancel_stale_deliveries()
+                self._sender.cancel_stale_deliveries()
                 if message.needs_capacity:  # A new connection costs a batch three round trips.
                     self._tasks.spawn(self._network.open_connection(message.address))
             case PreloadArtifacts(artifacts):
@@ -114,8 +120,8 @@ class SubmasterServer:
 
     async def handle_request(self, request: Request) -> Reply:
         match request.message:
-            case DeliverPartial(job_id, sender, summary):
-                return Reply(await self._receive_partial(job_id, sender, EncodedPartial(summary, [request.payload])))
+            case DeliverPartial() | DeliverPart():
+                return await self._receiver.handle_request(request.message, request.payload)
             case GetArtifacts(digests):
                 return await self._artifacts.answer_request(digests)
             case HandOverFiles() | LocateRoots() | RelayCall():
@@ -140,25 +146,19 @@ class SubmasterServer:
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
 
-    async def _receive_partial(self, job_id: str, sender: str, partial: EncodedPartial) -> Receipt:
-        is_accepted = False
-        with self._machine.packetizer.isolate_errors(job_id):
-            is_accepted = await partial.is_intact() and self._machine.receive_partial(job_id, sender, partial)
-        metrics.record_delivery(count_bytes(partial.content), is_accepted)
-        self._schedule_commands()
-        return Receipt(self._machine.packetizer.incarnation, is_accepted)
+    def _predict_batch(self, arrival: Arrival) -> None:
+        self._sender.predict_batch(arrival.delivery.job_id, self._receiver.arrivals.values())
 
-    async def _recover_batches(self) -> None:
-        for name in sorted(await self._batch_log.list_names()):
-            try:
-                partial = await self._results.decode(parse_job_id(name), content := await self._read_batch(name))
-            except Exception as error:
-                logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", name, error)
-                await self._delete_batches([name])
-            else:
-                checksum = await asyncio.to_thread(compute_checksum, [content])
-                summary = PartialSummary(partial.coverage, partial.byte_count, partial.entry_count, checksum)
-                self._machine.recover_batch(name, summary)
+    def _accept_partial(self, delivery: DeliverPartial, partial: EncodedPartial) -> bool:
+        is_accepted, arrivals = (
+            False,
+            (item for item in self._receiver.arrivals.values() if item.partial is not partial),
+        )
+        with self._machine.packetizer.isolate_errors(delivery.job_id):
+            is_accepted = self._machine.receive_partial(delivery.job_id, delivery.sender, partial)
+            self._sender.predict_batch(delivery.job_id, arrivals)
+        self._schedule_commands()
+        return is_accepted
 
     def _tick(self) -> None:
         self._machine.tick(get_time())
@@ -191,108 +191,18 @@ class SubmasterServer:
                 case Round():
                     self._tasks.spawn(self._perform_round(command))
                 case LogBatch(batch, merge):
-                    self._tasks.spawn(self._log_batch(batch, merge))
+                    self._sender.log_batch(batch, merge)
                 case DeliverBatch(batch, address):
-                    self._tasks.spawn(self._deliver_batch(batch, address))
+                    self._tasks.spawn(self._sender.deliver_batch(batch, address))
                 case DeleteBatches(names):
-                    self._tasks.spawn(self._delete_batches(names))
-
-    async def _perform_merge(self, merge: Merge[PartialHandle]) -> PartialHandle | None:
-        return await perform_merge(self._machine, merge, functools.partial(self._results.merge, merge.job_id))
+                    self._tasks.spawn(self._sender.delete_batches(names))
 
     async def _merge_partials(self, merge: Merge[PartialHandle]) -> None:
-        if (partial := await self._perform_merge(merge)) is not None:
+        merge_partials = functools.partial(self._results.merge, merge.job_id)
+        if (partial := await perform_merge(self._machine, merge, merge_partials)) is not None:
             self._machine.finish_merge(merge, partial)
         self._schedule_commands()
 
     async def _perform_round(self, round_: Round) -> None:
         await perform_round(self._machine, self._network, self._results, round_)
         self._execute_commands()
-
-    async def _log_batch(self, batch: Batch, merge: Merge[PartialHandle]) -> None:
-        if (partial := await self._perform_merge(merge)) is not None:
-            with isolate_merge_errors(self._machine, merge):
-                partial = await self._results.encode(batch.job_id, partial)  # It frees the decoded form.
-                self._results.end_work(batch.job_id)
-                await self._log_and_deliver_batch(batch, partial)
-        self._execute_commands()
-
-    async def _log_and_deliver_batch(self, batch: Batch, partial: EncodedPartial) -> None:
-        """The content travels during the write, but the master receives the batch only after the fsync (P2)."""
-        content, batch.summary = partial.content, partial.summary
-        message: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
-        uplink, delivery = self._machine.uplink, None
-        if get_time() < uplink.lease_deadline:
-            delivery = self._tasks.spawn(self._send_batch(batch, uplink.parent_address, message, content))
-        try:
-            await self._batch_log.write(batch.name, content)
-        except OSError as error:
-            logger.error("cannot log batch %s: %s", batch.name, error)
-            if delivery is not None:
-                delivery.cancel()
-            self._machine.fail_logging(batch, partial, get_time())
-            return
-        if delivery is None:
-            self._machine.finish_logging(batch)
-        else:
-            message.set_result(self._build_delivery(batch))
-            self._machine.finish_delivery(batch, await delivery, get_time())
-
-    async def _deliver_batch(self, batch: Batch, address: str) -> None:
-        try:
-            content = [await self._read_batch(batch.name)]
-            receipt = await self._send_batch(batch, address, self._build_delivery(batch), content)
-        except NotFoundError as error:
-            logger.warning("batch %s is unreadable, so its unsaved chunks will be redone: %s", batch.name, error)
-            receipt = Receipt("", is_accepted=False)
-        self._machine.finish_delivery(batch, receipt, get_time())
-        self._execute_commands()
-
-    def _build_delivery(self, batch: Batch) -> DeliverPartial:
-        assert batch.summary is not None
-        return DeliverPartial(
-            batch.job_id, self._machine.uplink.name, batch.summary, batch.reason, batch.collected_bytes
-        )
-
-    async def _send_batch(
-        self, batch: Batch, address: str, message: OutgoingMessage, content: list[Buffer]
-    ) -> Receipt | None:
-        try:
-            async with asyncio.timeout(None) as deadline:
-                self._deliveries[deadline] = address
-                response = await self._network.call(
-                    address,
-                    message,
-                    content,
-                    timeout=compute_delivery_timeout(content),
-                    is_peer_stalled=lambda: self._machine.uplink.is_parent_stalled(get_time()),
-                )
-            return response.get_message(Receipt)
-        except InvalidRequestError as error:  # The payload is oversized.
-            self._machine.packetizer.fail_job(batch.job_id, error)
-            return None
-        except (LivehistError, TimeoutError) as error:
-            logger.info("delivery of batch %s to %s failed: %r", batch.name, address, error)
-            return None
-        finally:
-            self._deliveries.pop(deadline, None)
-
-    def _cancel_stale_deliveries(self) -> None:
-        """Stop waiting for a master that no longer leads, so that its batches go to the new leader at once."""
-        for deadline, address in list(self._deliveries.items()):
-            if address != self._machine.uplink.parent_address:
-                del self._deliveries[deadline]
-                deadline.reschedule(get_time())
-
-    async def _read_batch(self, name: str) -> Buffer:
-        """A disk error counts as a lost batch, whose chunks can be redone."""
-        try:
-            return await self._batch_log.read(name)
-        except OSError as error:
-            raise NotFoundError(str(error)) from error
-
-    async def _delete_batches(self, names: list[str]) -> None:
-        try:
-            await self._batch_log.delete(names)
-        except OSError as error:
-            logger.error("cannot delete batches %s: %s", names, error)

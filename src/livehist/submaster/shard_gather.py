@@ -31,7 +31,7 @@ async def perform_round(machine: SubmasterMachine, network: Network, results: Re
                 failed_workers.update(names)
             else:
                 byte_counts.append(len(response.payload))
-                shards.append(await results.decode(round_.job_id, response.payload, round_.partial_bytes))
+                shards.append(await results.decode(round_.job_id, [response.payload], round_.partial_bytes))
         except (OutputError, PartialLostError):
             raise
         except LivehistError as error:

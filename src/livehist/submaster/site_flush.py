@@ -31,7 +31,7 @@ class SiteFlush:
         self.allows_rounds = job.spec.options.merge_tree
         self.merging_bytes = 0  # Of delivered partials.
         self._order = FlushOrder(term=0)
-        self._reason: FlushReason | None = None  # That of the next batch.
+        self.reason: FlushReason | None = None  # That of the next batch.
         self._deadline = math.inf
         self._late_workers: dict[str, FlushReason] = {}  # With the reason of the batch that each has missed.
         self._sampled_times: dict[str, float] = {}  # By worker.
@@ -47,7 +47,7 @@ class SiteFlush:
 
     def record_delivery(self, worker: str) -> None:
         if reason := self._late_workers.pop(worker, None):
-            self._reason = self._reason or reason
+            self.reason = self.reason or reason
 
     def list_partial_sizes(self) -> dict[str, int]:
         """Return the bytes that each worker holds."""
@@ -68,7 +68,7 @@ class SiteFlush:
             self._late_workers.clear()
             self._await_chunks(self.job.ledger.claimed, FlushReason.EPOCH, now)
         elif order.sample != previous.sample:
-            self._await_chunks(self._select_sample(max_sample_count, now), self._reason or FlushReason.SAMPLE, now)
+            self._await_chunks(self._select_sample(max_sample_count, now), self.reason or FlushReason.SAMPLE, now)
 
     def update_awaited_chunks(self, is_late: Callable[[str], bool], now: float) -> None:
         """Forget the chunks that have arrived, were lost or are late, and start the final flush if it is due."""
@@ -85,13 +85,13 @@ class SiteFlush:
         for name, holder in ledger.holders.items() if self.awaited else ():
             if holder.claimed.intersect(self.awaited) and is_late(name):
                 self.awaited -= holder.claimed
-                self._late_workers[name] = self._reason or FlushReason.EPOCH
+                self._late_workers[name] = self.reason or FlushReason.EPOCH
 
     def take_batch_reason(self, now: float) -> FlushReason | None:
         """Return a reason if a batch is due. Partials that miss its deadline form another."""
         if self.awaited and now < self._deadline:
             return None
-        reason, self._reason, self._deadline = self._reason, None, math.inf
+        reason, self.reason, self._deadline = self.reason, None, math.inf
         if reason is not None and self.awaited:
             self._await_chunks(self.awaited, reason, now)
         return reason
@@ -101,7 +101,7 @@ class SiteFlush:
 
     def _await_chunks(self, chunks: BitMap, reason: FlushReason, now: float) -> None:
         self.awaited |= chunks - self.job.contested
-        self._reason = reason
+        self.reason = reason
         self._deadline = min(self._deadline, now + compute_transfer_timeout(self.job.partial_bytes))
 
     def _select_sample(self, max_count: int, now: float) -> BitMap:

@@ -113,10 +113,9 @@ async def _exchange(
         pass
     match frame:
         case Envelope() as envelope:
-            response_payload = await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)
-            return Response(
-                codec.decode(await connection.receive_message(envelope, timeout), Message), response_payload
-            )
+            payloads = [await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)]
+            response = codec.decode(await connection.receive_message(envelope, timeout, payloads), Message)
+            return Response(response, payloads[0], tuple(payloads[1:]))
         case Failure() as failure:
             if failure.closes_connection:
                 connection.stream.close()

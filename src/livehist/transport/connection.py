@@ -2,11 +2,13 @@
 
 import asyncio
 import secrets
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import TypeVar
 
 from livehist.errors import InvalidRequestError, ProtocolError
 from livehist.model.codec import Buffer, count_bytes, encode
+from livehist.model.message import Message
 from livehist.system.spool import allocate_buffer, has_memory
 from livehist.tasks import create_bulk_threads
 from livehist.transport import frames
@@ -18,6 +20,8 @@ from livehist.transport.stream import Stream
 # Threads start on demand. The limit is high because a slow peer occupies one for its whole transfer.
 _MAX_TRANSFER_THREADS = 2048
 TRAILER_INTERVAL_SECONDS = 1.0
+
+T = TypeVar("T")
 
 
 def create_transfer_threads(is_urgent: bool = False) -> ThreadPoolExecutor:
@@ -64,13 +68,17 @@ class Connection:
             self._threads, lambda bulk_socket: bulk_socket.receive_records(bulk, destination), timeout
         )
 
-    async def receive_message(self, envelope: Envelope, timeout: float) -> bytes:
-        """Return the encoded message of `envelope`, whose payload has been received."""
+    async def receive_message(self, envelope: Envelope, timeout: float, payloads: list[Buffer] | None = None) -> bytes:
+        """Return the encoded message of `envelope`, whose payload has been received. Append others to `payloads`."""
         message = envelope.message
         while message is None:
-            if not isinstance(frame := await self.receive_frame(timeout), Trailer):
-                raise ProtocolError(f"expected Trailer, received {type(frame).__name__}")
-            message = frame.message
+            match await self.receive_frame(timeout):
+                case Trailer() as trailer:
+                    message = trailer.message
+                case Envelope() as later if payloads is not None:
+                    payloads.append(await self.receive_payload(later, frames.MAX_PAYLOAD_BYTES, timeout))
+                case frame:
+                    raise ProtocolError(f"expected Trailer, received {type(frame).__name__}")
         return message
 
     async def send_frame(self, frame: Frame, timeout: float) -> None:
@@ -84,9 +92,26 @@ class Connection:
             await self._send_with_payload(encode(message), payload, timeout, stripe)
             return
         await self._send_with_payload(None, payload, timeout, stripe)
-        while not (await asyncio.wait([message], timeout=TRAILER_INTERVAL_SECONDS))[0]:
+        await self.send_frame(Trailer(encode(await self.wait_with_trailers(message, timeout))), timeout)
+
+    async def send_continued(
+        self, payload: Sequence[Buffer], continuation: AsyncIterator[Sequence[Buffer] | Message], timeout: float
+    ) -> None:
+        item: Sequence[Buffer] | Message = payload
+        while not isinstance(item, Message):
+            await self._send_with_payload(None, item, timeout, None)
+            next_item = asyncio.ensure_future(anext(continuation))
+            try:
+                item = await self.wait_with_trailers(next_item, timeout)
+            finally:
+                next_item.cancel()
+        await self.send_frame(Trailer(encode(item)), timeout)
+
+    async def wait_with_trailers(self, future: asyncio.Future[T], timeout: float) -> T:
+        """Return the result of `future`, and keep the peer from timing out meanwhile."""
+        while not (await asyncio.wait([future], timeout=TRAILER_INTERVAL_SECONDS))[0]:
             await self.send_frame(Trailer(None), timeout)
-        await self.send_frame(Trailer(encode(message.result())), timeout)
+        return future.result()
 
     async def _send_with_payload(
         self, message: bytes | None, payload: Sequence[Buffer], timeout: float, stripe: Stripe | None

@@ -61,7 +61,7 @@ class OneWay(Struct, array_like=True, tag=2):
 class Envelope(Struct, array_like=True, tag=3):
     """A request or its response. The payload is `inline_payload` unless `bulk` is set."""
 
-    message: bytes | None  # None if it follows the payload in a `Trailer`.
+    message: bytes | None  # None if it follows in a `Trailer`, in a response also after further envelopes.
     inline_payload: bytearray
     bulk: Bulk | None = None
     stripe: Stripe | None = None

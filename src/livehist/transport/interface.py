@@ -4,7 +4,7 @@ An address is "host:port".
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 from livehist.errors import ProtocolError
@@ -30,20 +30,23 @@ class Reply(NamedTuple):
 
     If `is_urgent`, the payload is sent at the event loop's CPU priority, so that further requests cannot starve it.
     With `deferred`, the caller gets that task's outcome instead, and does not time out meanwhile. The task is
-    cancelled if the caller disconnects.
+    cancelled if the caller disconnects. A `continuation` yields further payloads, and last the message, which replaces
+    `message`. Each is sent as soon as it is ready, and the caller does not time out meanwhile.
     """
 
     message: OutgoingMessage = Done()
     payload: Sequence[Buffer] = ()
     is_urgent: bool = False
     deferred: "asyncio.Task[Reply] | None" = None
+    continuation: AsyncIterator[Sequence[Buffer] | Message] | None = None
 
 
 class Response(NamedTuple):
-    """What a caller receives."""
+    """What a caller receives. `later_payloads` are those of a `Reply.continuation`."""
 
     message: Message
     payload: Buffer
+    later_payloads: Sequence[Buffer] = ()
 
     def get_message(self, expected_type: type[M]) -> M:
         if not isinstance(self.message, expected_type):

@@ -24,14 +24,13 @@ from livehist.model.message import Message
 from livehist.transport import frames
 from livehist.transport.addresses import is_loopback, join_address, split_address
 from livehist.transport.connection import (
-    TRAILER_INTERVAL_SECONDS,
     Connection,
     allocate_payload,
     check_payload_size,
     create_transfer_threads,
 )
 from livehist.transport.credentials import Credentials
-from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe, Trailer
+from livehist.transport.frames import Accepted, Bulk, Envelope, Hello, OneWay, Stripe
 from livehist.transport.interface import Handler, Reply, Request
 from livehist.transport.links import WorkerLinks
 from livehist.transport.pool_workers import WorkerGate, WorkerIdentity, identify_worker
@@ -305,18 +304,21 @@ class Listener:
         else:
             if reply.is_urgent:
                 connection = Connection(connection.stream, self._urgent_threads)
-            await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
+            if reply.continuation is None:
+                await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
+            else:
+                await connection.send_continued(reply.payload, reply.continuation, TRANSFER_TIMEOUT_SECONDS)
 
 
 async def _wait_for_reply(connection: Connection, reply: asyncio.Task[Reply]) -> Reply:
     try:
-        while not (await asyncio.wait([reply], timeout=TRAILER_INTERVAL_SECONDS))[0]:
-            await connection.send_frame(Trailer(None), TRANSFER_TIMEOUT_SECONDS)
+        return await connection.wait_with_trailers(reply, TRANSFER_TIMEOUT_SECONDS)
     except OSError as error:
+        if reply.done():
+            raise
         raise UnavailableError(f"the caller has disconnected: {error}") from error
     finally:
         reply.cancel()
-    return reply.result()
 
 
 async def _send_error(connection: Connection, error: Exception, *, closes_connection: bool) -> None:

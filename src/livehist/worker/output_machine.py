@@ -160,6 +160,9 @@ class OutputMachine:
     def has_chunks(self) -> bool:
         return any(job.compute_coverage() for job in self._jobs.values())
 
+    def has_work(self, job_id: str) -> bool:
+        return job_id in self._jobs and self._jobs[job_id].has_work
+
     def end_job(self, job_id: str) -> None:
         if job := self._jobs.get(job_id):
             self._discard_chunks(job, job.compute_coverage())

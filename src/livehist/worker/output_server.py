@@ -7,9 +7,11 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livehist.control.commands import Merge
-from livehist.control.relay import CALL_TIMEOUT_SECONDS, compute_delivery_timeout, isolate_merge_errors, perform_merge
+from livehist.control.relay import CALL_TIMEOUT_SECONDS, isolate_merge_errors, perform_merge
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
 from livehist.merging.handles import EncodedPartial
+from livehist.merging.store import ResultStore
+from livehist.merging.transfer import deliver_partial
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
@@ -81,6 +83,7 @@ class OutputServer:
         self._network = network
         self._tasks = tasks
         self._execute_commands = execute_commands
+        self._results = ResultStore()
         self._split_finished = asyncio.Condition()
 
     def execute_command(self, command: OutputCommand) -> None:
@@ -161,28 +164,27 @@ class OutputServer:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             with isolate_merge_errors(self._machine, merge):
-                encoded = await run_in_thread_if_large(partial.byte_count, EncodedPartial.from_partial, partial)
+                encoded = await self._results.encode(merge.job_id, partial, not self._machine.has_work(merge.job_id))
                 del partial
                 await self._send_partial(merge.job_id, address, encoded)
         self._machine.finish_delivery(merge)
         self._execute_commands()
 
     async def _send_partial(self, job_id: str, address: str, partial: EncodedPartial) -> None:
-        message, content = DeliverPartial(job_id, self._name, partial.summary), partial.content
+        def is_parent_stalled() -> bool:
+            return self._machine.is_parent_stalled(get_time())
+
+        delivery = DeliverPartial(job_id, self._name, partial.summary)
         for _ in range(DELIVERY_ATTEMPT_COUNT):
             try:
-                call = self._network.call(
-                    address,
-                    message,
-                    content,
-                    timeout=compute_delivery_timeout(content),
-                    is_peer_stalled=lambda: self._machine.is_parent_stalled(get_time()),
-                )
+                call = deliver_partial(self._network, address, delivery, partial, is_parent_stalled)
                 await run_with_background(call, self._check_parent(address))
                 return
             except InvalidRequestError:  # The payload is oversized.
                 raise
             except LivehistError as error:
+                if error is partial.parts.error:
+                    raise
                 logger.info("delivery for job %s to %s failed: %s", job_id, address, error)
 
     async def _check_parent(self, address: str) -> None:

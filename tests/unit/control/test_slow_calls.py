@@ -11,9 +11,11 @@ from livehist.deploy.garbage_collection import MAX_DEFERRAL_SECONDS
 from livehist.errors import UnavailableError
 from livehist.model.codec import encode
 from livehist.model.message import Done
+from livehist.model.node_messages import Receipt
 from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
 from livehist.worker.output_server import DELIVERY_ATTEMPT_COUNT, OutputServer
+from tests.unit.output_samples import build_encoded
 from tests.unit.storage_fakes import run_with_virtual_clock
 
 SLOW_SECONDS = 10 * CALL_TIMEOUT_SECONDS
@@ -27,10 +29,11 @@ async def test_worker_waits_for_a_stalled_decoder_only_while_it_is_attached_ther
         await asyncio.sleep(min(timeout, stall_seconds))
         if timeout < stall_seconds:
             raise UnavailableError("no byte moved")
+        return Response(Receipt("site", is_accepted=True), b"")
 
     timeouts, stall_seconds, started_at = [], 4 * CALL_TIMEOUT_SECONDS, get_time()
     machine, network = SimpleNamespace(parent_address=parent_address), SimpleNamespace(call=call_stalled_site)
-    partial = SimpleNamespace(summary=None, content=[bytes(10**6)] * 70)
+    partial = build_encoded([bytes(10**6)] * 70)
     await OutputServer(machine, "worker", network, TaskSet(), None)._send_partial("job", "site", partial)
     assert len(timeouts) == attempt_count
     assert (get_time() - started_at >= stall_seconds) == (parent_address == "site")

@@ -11,12 +11,14 @@ from livehist.control.uplink import Uplink
 from livehist.errors import UnavailableError
 from livehist.model.client_messages import VerifyDataset
 from livehist.model.control_messages import Directive
-from livehist.model.node_messages import DeliverPartial, Receipt
-from livehist.submaster.server import SubmasterServer
+from livehist.model.node_messages import Receipt
+from livehist.submaster.batch_sender import BatchSender
+from livehist.submaster.outbox import Batch
 from livehist.tasks import TaskSet, get_time, run_with_background
 from livehist.transport.interface import Response
 from livehist.worker.output_machine import OutputMachine
 from livehist.worker.output_server import OutputServer
+from tests.unit.output_samples import build_encoded
 from tests.unit.scheduling_fakes import build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.transport.test_transport import EchoServer, run_on_event_loop
@@ -67,10 +69,9 @@ async def test_delivery_outlasts_any_stall_of_its_parent(role, has_directives):
     uplink = Uplink("child", build_member("child", incarnation="child"))
     if role == "worker":
         server = OutputServer(OutputMachine(uplink), "child", network, TaskSet(), None)
-        delivery = server._send_partial("job", "parent:1", SimpleNamespace(summary=None, content=[b""]))
+        delivery = server._send_partial("job", "parent:1", build_encoded([b""]))
     else:
-        server = SimpleNamespace(_machine=SimpleNamespace(uplink=uplink), _network=network, _deliveries={})
-        batch, message = SimpleNamespace(name="batch"), DeliverPartial("job", "child", None)
-        delivery = SubmasterServer._send_batch(server, batch, "parent:1", message, [b""])
+        sender = BatchSender(SimpleNamespace(uplink=uplink), network, None, None, None, None)
+        delivery = sender._send_batch(Batch("batch", "job", None), "parent:1", build_encoded([b""]))
     await run_with_background(delivery, send_directives())
     assert bool(failure_times) == has_directives

@@ -3,7 +3,7 @@ import pytest
 
 from livehist import Column
 from livehist.client.view_contents import ViewContent
-from livehist.master.queries.view_content import encode_view
+from livehist.master.queries.view_content import encode_view_part, start_view
 from livehist.master.queries.view_differences import list_other_ranges
 from livehist.model.client_messages import ViewHeader
 from livehist.outputs.partial import Partial, merge_partials
@@ -24,7 +24,7 @@ def create_everything(generator, rank):
 
 def encode_total(create_output, ranks):
     partials = (create_partial(create_output(np.random.default_rng(rank), rank), rank) for rank in ranks)
-    index, buffers = encode_view(merge_partials(partials), None)
+    index, buffers = encode_view_part(start_view([merge_partials(partials)], None, 1 << 30), 0)
     return index, b"".join(buffers)
 
 
@@ -32,7 +32,8 @@ def transmit_view(base_index, base_content, index, content):
     """Return the restored content, and the size of the payload."""
     header = ViewHeader(None, content_id=index.content_id, copies=index.list_copies(base_index))
     payload = b"".join(list_other_ranges(memoryview(content), header.copies))
-    return ViewContent(base_index.content_id, base_content).apply_difference(header, payload).content, len(payload)
+    content = ViewContent(base_index.content_id, [base_content]).apply_difference(header, [payload])
+    return b"".join(content.parts), len(payload)
 
 
 @pytest.mark.parametrize("create_output", [create_column, create_arrays, create_everything])

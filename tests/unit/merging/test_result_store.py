@@ -7,6 +7,7 @@ import os
 import signal
 import time
 
+import hist
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -15,12 +16,13 @@ from pyroaring import BitMap
 from livehist.errors import OutputError, ProtocolError
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.interface import PartialLostError
+from livehist.merging.part_stream import PartStream
 from livehist.merging.pool import MAX_LOSS_COUNT
 from livehist.merging.processes import MergeForkServer
-from livehist.merging.store import ResultStore, is_lost
+from livehist.merging.store import ResultStore, is_lost, wait_until_complete
 from livehist.merging.table import PartialTable
 from livehist.outputs.partial import OverlapError, Partial
-from tests.unit.output_samples import create_partial
+from tests.unit.output_samples import create_partial, decode_encoded, encode_partial
 
 SMALL, LIGHT, BULK = 100, 200_000, 600_000  # Lengths of arrays.
 
@@ -37,11 +39,11 @@ def create_values(length, rank):
 
 
 def create_encoded(length, rank):
-    return EncodedPartial.from_partial(create_partial({str(length): create_values(length, rank)}, rank))
+    return encode_partial(create_partial({str(length): create_values(length, rank)}, rank))
 
 
 async def read_outputs(store, handle):
-    return Partial.decode(b"".join((await store.encode("query", handle)).content)).outputs.to_user()
+    return (await decode_encoded(await store.encode("query", handle))).outputs.to_user()
 
 
 def get_pid(partial):
@@ -100,7 +102,7 @@ def test_overlap_and_false_coverage_are_refused(store, length):
         encoded = create_encoded(length, 0)
         with pytest.raises(OverlapError):
             await store.merge("query", [encoded, encoded])
-        disguised = EncodedPartial(replace(encoded.summary, coverage=BitMap([1])), encoded.content)
+        disguised = EncodedPartial(replace(encoded.summary, coverage=BitMap([1])), encoded.parts)
         with pytest.raises(ProtocolError, match="coverage"):
             await store.merge("query", [encoded, disguised])
 
@@ -117,6 +119,69 @@ def test_process_is_replaced_and_a_query_that_keeps_ending_them_fails(store):
             assert is_lost(handle)
         outputs = await read_outputs(store, await store.merge("other", [encoded]))
         assert np.array_equal(outputs[str(BULK)], create_values(BULK, 0))
+
+    asyncio.run(run())
+
+
+def start_transfer(partial):
+    """Return the head of `partial`, and a function that lets one of its other parts arrive."""
+    whole = encode_partial(partial, part_bytes=2 << 20)
+    parts = PartStream(whole.parts.count, [whole.parts.find_part(0)])
+    return EncodedPartial(whole.summary, parts), lambda index: parts.set_part(index, whole.parts.find_part(index))
+
+
+def test_part_of_a_sum_is_encoded_before_the_later_parts_of_its_addends_arrive(store):
+    async def run():
+        addends = [create_values(2 * BULK, rank) for rank in range(3)]
+        transfers = [start_transfer(create_partial({"values": values}, rank)) for rank, values in enumerate(addends)]
+        total = await store.merge("query", [encoded for encoded, _ in transfers])
+        encoded = await store.encode("query", total, is_urgent=True)
+        assert encoded.parts.count == transfers[0][0].parts.count > 4
+        for index in range(1, encoded.parts.count):
+            assert encoded.parts.available_count == index
+            for _, deliver_part in transfers:
+                deliver_part(index)
+            await encoded.parts.get_part(index)
+        values = (await decode_encoded(encoded)).outputs.to_user()["values"]
+        assert values[::1000].tolist() == list(map(math.fsum, np.transpose(addends)[::1000]))
+
+    asyncio.run(run())
+
+
+def test_rows_in_another_order_are_merged_once_they_have_arrived(store):
+    def fill_rows(names):
+        histogram = hist.Hist.new.StrCat(names, growth=True).Reg(BULK, 0, 1).Double()
+        histogram.view()[...] = [[ord(name)] for name in names]
+        return {"rows": histogram}
+
+    async def run():
+        first, second = (create_partial(fill_rows(names), rank) for rank, names in enumerate((["a", "b"], ["b", "a"])))
+        (encoded, deliver_part), total = start_transfer(second), await store.merge("query", [encode_partial(first)])
+        merge = asyncio.create_task(store.merge("query", [total, encoded]))
+        assert not (await asyncio.wait([merge], timeout=0.2))[0]
+        for index in range(1, encoded.parts.count):
+            deliver_part(index)
+        assert (await read_outputs(store, await merge))["rows"] == 2 * fill_rows(["a", "b"])["rows"]
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("error_class", [PartialLostError, ProtocolError])
+def test_broken_transfer_or_part_of_another_partial_changes_no_total(store, error_class):
+    async def run():
+        total = await store.merge("query", [create_encoded(2 * BULK, 0)])
+        encoded, deliver_part = start_transfer(create_partial({str(2 * BULK): create_values(2 * BULK, 1)}, 1))
+        draft = await store.merge("query", [encoded, total])
+        deliver_part(1)
+        if error_class is ProtocolError:
+            other = encode_partial(create_partial({str(2 * BULK): create_values(2 * BULK, 2)}, 2), 2 << 20)
+            encoded.parts.set_part(2, other.parts.find_part(2))
+        else:
+            encoded.parts.fail(PartialLostError("broken"))
+        for wait in (wait_until_complete(draft), read_outputs(store, draft)):
+            with pytest.raises(error_class):
+                await wait
+        assert np.array_equal((await read_outputs(store, total))[str(2 * BULK)], create_values(2 * BULK, 0))
 
     asyncio.run(run())
 

@@ -31,7 +31,7 @@ async def test_deferred_reply_is_preceded_by_trailers_and_ends_with_its_caller(m
 
     frames, receive_frame = [], Connection.receive_frame
     monkeypatch.setattr(Connection, "receive_frame", record_frame)
-    monkeypatch.setattr("livehist.transport.listener.TRAILER_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("livehist.transport.connection.TRAILER_INTERVAL_SECONDS", 0.01)
     async with EchoServer() as server:
         server.handle_request, reply = handle_request, asyncio.create_task(build_reply())
         call = asyncio.create_task(server.call_as_node("echo"))
@@ -45,4 +45,4 @@ async def test_deferred_reply_is_preceded_by_trailers_and_ends_with_its_caller(m
             with pytest.raises(NotFoundError, match="details"):
                 await call
         else:
-            assert await call == (Done(), b"payload")
+            assert await call == (Done(), b"payload", ())

@@ -464,4 +464,26 @@ async def test_pending_message_of_a_reply_does_not_time_out(tmp_path, monkeypatc
     async with EchoServer(tmp_path, use_tls) as server:
         await server.call_as_node("echo", [bytes(1 << 20)])
         server.handle_request = reply_late
-        assert await server.call_as_node("echo", [bytes(1 << 20)], timeout=1) == (Command("late"), bytes(1 << 20))
+        assert await server.call_as_node("echo", [bytes(1 << 20)], timeout=1) == (Command("late"), bytes(1 << 20), ())
+
+
+@with_and_without_tls
+@run_on_event_loop
+async def test_payloads_of_a_continuation_arrive_in_order_despite_pauses(tmp_path, monkeypatch, use_tls):
+    monkeypatch.setattr("livehist.transport.connection.TRAILER_INTERVAL_SECONDS", 0.05)
+
+    async def iter_items():
+        yield [bytes(1 << 20), b"large"]
+        await asyncio.sleep(1.5)
+        yield []
+        yield [b"small"]
+        yield Command("last")
+
+    async def reply_in_parts(request):
+        return Reply(payload=[b"first"], continuation=iter_items())
+
+    async with EchoServer(tmp_path, use_tls) as server:
+        await server.call_as_node("echo")
+        server.handle_request = reply_in_parts
+        expected = Command("last"), b"first", (bytes(1 << 20) + b"large", b"", b"small")
+        assert await server.call_as_node("echo", timeout=1) == expected

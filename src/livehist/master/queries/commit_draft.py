@@ -7,20 +7,25 @@ from typing import NamedTuple
 
 from livehist.master.queries.total import Total
 from livehist.merging.handles import EncodedPartial, PartialHandle
-from livehist.merging.store import ResultStore
-from livehist.model.codec import Buffer
+from livehist.merging.store import MAX_PART_BYTES, ResultStore
 from livehist.outputs.partial import Partial, merge_partials
 
-MAX_BLOB_COUNT = 32
+MAX_BLOB_COUNT = 32  # Beside those of a checkpoint with several parts.
 CHECKPOINT_SIZE_RATIO = 2
 SMALL_CHECKPOINT_BYTES = 256 * 1024
 
 
+class SiteBatch(NamedTuple):
+    partial: EncodedPartial
+    site: str
+    event_count: int
+
+
 class CommitDraft(NamedTuple):
-    """`content` is the commit's blob: all of `total` for a checkpoint, and otherwise only the new batches."""
+    """Each part of `content` becomes a blob. It is all of `total` for a checkpoint, and otherwise the new batches."""
 
     total: Total
-    content: list[Buffer]
+    content: EncodedPartial
     is_checkpoint: bool
     event_count_by_site: Counter[str]
 
@@ -29,55 +34,60 @@ class DraftBuilder:
     """The batches of one commit. It keeps them as they arrived, so the loss of a merge process loses none."""
 
     def __init__(self, results: ResultStore, query_id: str) -> None:
-        self.batches: list[EncodedPartial] = []
-        self.byte_count = 0
+        self.batches: list[SiteBatch] = []
         self._results = results
         self._query_id = query_id
-        self._event_count_by_site: Counter[str] = Counter()
         self._sum: tuple[PartialHandle, int] | None = None  # Of the first batches, with their number.
         self._is_closed = False
         self._lock = asyncio.Lock()
 
-    def add_batch(self, batch: EncodedPartial, site: str, event_count: int) -> None:
-        self.batches.append(batch)
-        self.byte_count += batch.byte_count
-        self._event_count_by_site[site] += event_count
+    @property
+    def byte_count(self) -> int:
+        return sum(batch.partial.byte_count for batch in self.batches)
 
     async def merge_early(self) -> None:
         """Sum the batches so far, while others are on their way. `build_draft` repeats and reports any failure."""
         async with self._lock:
             with contextlib.suppress(Exception):
-                self._sum = None if self._is_closed else await self._take_sum()
+                if not self._is_closed:
+                    self._sum = await self._take_sum(batches := [*self.batches]), len(batches)
 
-    async def build_draft(self, previous: Total, blob_count: int) -> CommitDraft:
-        """Add the batches to `previous`, which is stored in `blob_count` blobs. It can be called again."""
-        results, query_id, self._is_closed = self._results, self._query_id, True
+    def close(self) -> list[SiteBatch]:
+        """Sum no further batch early, and return the current ones."""
+        self._is_closed = True
+        return [*self.batches]
+
+    async def build_draft(
+        self, batches: list[SiteBatch], previous: Total, blob_count: int, is_last: bool
+    ) -> CommitDraft:
+        """Add `batches`, which begin with those from `close`, to `previous`, which has `blob_count` blobs."""
+        results, query_id = self._results, self._query_id
         async with self._lock:
-            delta, _ = await self._take_sum()
+            delta = await self._take_sum(batches)
             is_checkpoint = (
                 previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
-                or blob_count >= MAX_BLOB_COUNT
+                or blob_count >= MAX_BLOB_COUNT + previous.byte_count // MAX_PART_BYTES
             )
+            adds_previous = is_checkpoint and bool(previous.coverage)
+            handle = await results.merge(query_id, [delta, previous.handle]) if adds_previous else delta
+            # The encoding comes first, so that the total and its views share the sums that it packs.
+            is_one_batch = len(batches) == 1 and not adds_previous
+            content = batches[0].partial if is_one_batch else await results.encode(query_id, handle, is_last)
             if not is_checkpoint:
                 handle = await results.compute(query_id, _merge_into_copy, [previous.handle, delta])
-            else:
-                handle = await results.merge(query_id, [delta, previous.handle]) if previous.coverage else delta
-            if len(self.batches) == 1 and not (is_checkpoint and previous.coverage):
-                blob = await results.encode(query_id, self.batches[0])
-            else:
-                blob = await results.encode(query_id, handle if is_checkpoint else delta)
             total = await Total.from_handle(results, query_id, handle, previous.has_dataset_totals)
-        return CommitDraft(total, blob.content, is_checkpoint, self._event_count_by_site)
+        event_count_by_site: Counter[str] = Counter()
+        for batch in batches:
+            event_count_by_site[batch.site] += batch.event_count
+        return CommitDraft(total, content, is_checkpoint, event_count_by_site)
 
-    async def _take_sum(self) -> tuple[PartialHandle, int]:
-        """Return the sum of all batches. `_sum` is cleared first, since a failed merge may leave it half merged."""
-        early_sum, self._sum, batch_count = self._sum, None, len(self.batches)
+    async def _take_sum(self, batches: list[SiteBatch]) -> PartialHandle:
+        """`_sum` is cleared first, since a failed merge may leave it half merged."""
+        early_sum, self._sum, partials = self._sum, None, [batch.partial for batch in batches]
         if early_sum is None:
-            return await self._results.merge(self._query_id, self.batches[:batch_count]), batch_count
-        handle, summed_count = early_sum
-        if summed_count < batch_count:
-            handle = await self._results.merge(self._query_id, [handle, *self.batches[summed_count:batch_count]])
-        return handle, batch_count
+            return await self._results.merge(self._query_id, partials)
+        handle, count = early_sum
+        return await self._results.merge(self._query_id, [handle, *partials[count:]]) if partials[count:] else handle
 
 
 def _merge_into_copy(partials: list[Partial]) -> Partial:

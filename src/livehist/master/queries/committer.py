@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Callable
+
+from pyroaring import BitMap
 
 from livehist import metrics
 from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout
@@ -12,19 +15,20 @@ from livehist.errors import DiskFullError, OutputError, ProtocolError, Unavailab
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
-from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder
+from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, SiteBatch
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.status import replaces_request
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.interface import PartialLostError
+from livehist.merging.store import abandon_partial
+from livehist.merging.transfer import Arrival
 from livehist.model.chunks import ChunkPlan
-from livehist.model.codec import count_bytes
 from livehist.model.queries import Status
 from livehist.model.subchunks import select_descendants
 from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import TaskSet, get_time
+from livehist.tasks import TaskSet, get_time, run_with_background
 
 LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
@@ -35,6 +39,8 @@ MAX_STOP_SECONDS = 4.0  # For the flush of small outputs.
 STOP_TRANSFER_COUNT = 3  # Large outputs may follow an earlier batch, and then travel to a sub-master and to the leader.
 MAX_STOPPED_PUBLICATION_SECONDS = 60.0
 INITIAL_SAVE_BYTES_PER_SECOND = 40e6  # Estimates the duration of a query's first commit.
+MAX_ARRIVAL_STALL_SECONDS = 2.0  # Without a further part of the last batches, their commit is no longer prepared.
+ARRIVAL_CHECK_SECONDS = 0.25
 
 
 class Committer:
@@ -60,6 +66,7 @@ class Committer:
         self._tasks = tasks
         self._check_disk_share = check_disk_share
         self._builder = DraftBuilder(query.results, query.id)
+        self._arrivals: list[Arrival] = []
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
         self._end_requested_at = math.inf
@@ -82,11 +89,20 @@ class Committer:
             self.query.record_event("last batch received")
             for text in self._machine.flush_schedules[self.job.spec.id].statistics.format_events():
                 self.query.record_event(text)
-        self._builder.add_batch(batch, site, self.job.plan.count_events(batch.coverage))
+        self._builder.batches.append(self._describe_batch(site, batch))
         self.job.estimator.partial_bytes = batch.byte_count  # No report announces a batch that no order asked for.
         self.backlog_bytes += batch.byte_count
         if self.backlog_bytes > SMALL_BLOB_BYTES:
             self._tasks.spawn(self._builder.merge_early())
+        self._wakeup.set()
+
+    def announce_batch(self, arrival: Arrival) -> None:
+        def remove_arrival(_: object) -> None:
+            self._arrivals = [item for item in self._arrivals if item is not arrival]
+            self._wakeup.set()
+
+        self._arrivals.append(arrival)
+        arrival.verdict.add_done_callback(remove_arrival)
         self._wakeup.set()
 
     def needs_batches(self, now: float) -> bool:
@@ -129,6 +145,10 @@ class Committer:
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
+            if self._list_last_arrivals():
+                async with self.query.lock:
+                    await self._commit_last_arrivals()
+                continue
             await self._wait_for_plan_if_published()
             if self._end_command is not None and self._end_command.status is Status.STOPPED:
                 await self._flush_finished_chunks()
@@ -199,6 +219,24 @@ class Committer:
     def _has_all_batches(self) -> bool:
         return len(self.job.ledger.received) == len(self.job.ledger.owned)
 
+    def _list_last_arrivals(self) -> list[Arrival]:
+        """Return the batches on their way if they have exactly the chunks that the job lacks."""
+        if not self._arrivals or self._end_command or self.is_suspended or self._has_outdated_plan():
+            return []
+        arrivals = [item for item in self._arrivals if not item.verdict.done()]
+        coverages, missing = (
+            [item.partial.coverage for item in arrivals],
+            self.job.ledger.owned - self.job.ledger.received,
+        )
+        return (
+            arrivals
+            if sum(map(len, coverages)) == len(missing) and BitMap().union(BitMap(), *coverages) == missing
+            else []
+        )
+
+    def _describe_batch(self, site: str, batch: EncodedPartial) -> SiteBatch:
+        return SiteBatch(batch, site, self.job.plan.count_events(batch.coverage))
+
     def _are_last_batches_sealed(self) -> bool:
         """Return whether no site waits for any more outputs from its workers."""
         ledger = self.job.ledger
@@ -206,6 +244,8 @@ class Committer:
 
     async def _wait_until_due(self) -> None:
         while self._end_command is None and not (self._has_all_batches() or self._has_outdated_plan()):
+            if self._list_last_arrivals():
+                break
             delay = min(self._next_commit_at - get_time(), BLOCKED_CHECK_SECONDS) if self._builder.batches else None
             # A query can only become incomplete once its batches are saved, however long its `view_interval` is.
             is_blocked = get_time() >= self._committed_at + BLOCKED_CHECK_SECONDS and self.job.has_all_readable_batches
@@ -260,35 +300,76 @@ class Committer:
         slack_seconds = self._committed_at + MAX_VIEW_GAP_SECONDS - 2 * save_seconds - get_time()
         deadline = get_time() + min(max(save_seconds, min(1.0, slack_seconds)), MAX_VIEW_GAP_SECONDS - save_seconds)
         while self._end_command is None and not self._has_all_batches() and self._are_last_batches_sealed():
-            if (timeout := deadline - get_time()) <= 0.001:
+            if (timeout := deadline - get_time()) <= 0.001 or self._list_last_arrivals():
                 return
             await self._wait_for_wakeup(timeout)
 
-    async def _build_draft(self) -> tuple[CommitDraft, int]:
-        """Return a draft with the waiting batches, and their part of `backlog_bytes`."""
-        builder, self._builder = self._builder, DraftBuilder(self.query.results, self.query.id)
-        while True:
-            with contextlib.suppress(PartialLostError):
-                draft = await builder.build_draft(await self.query.load_total(), len(self.query.state.blobs))
-                return draft, builder.byte_count
+    async def _wait_for_verdicts(self, arrivals: list[Arrival]) -> None:
+        """Return once all `arrivals` are accepted. Raise `PartialLostError` if that cannot or should not be awaited."""
+        part_count, stall_deadline, deadline = -1, math.inf, math.inf
+        while not all(item.verdict.done() and item.verdict.result() for item in arrivals):
+            if part_count < (part_count := sum(item.partial.parts.available_count for item in arrivals)):
+                stall_deadline = get_time() + MAX_ARRIVAL_STALL_SECONDS
+            if self._builder.batches and deadline == math.inf:  # Their view must not wait for a slow link.
+                deadline = get_time() + MAX_ARRIVAL_STALL_SECONDS + self.backlog_bytes / INITIAL_SAVE_BYTES_PER_SECOND
+            is_refused = any(item.verdict.done() and not item.verdict.result() for item in arrivals)
+            if is_refused or self._end_command is not None or get_time() >= min(stall_deadline, deadline):
+                raise PartialLostError("the last batches were not accepted in time")
+            await self._wait_for_wakeup(ARRIVAL_CHECK_SECONDS)
+
+    async def _commit_last_arrivals(self) -> None:
+        """Sum, store and send the final total while its batches arrive, and commit it once they are all accepted.
+
+        A failure changes nothing: the accepted batches stay in the builder, whose own commit reports any error.
+        """
+        if not (arrivals := self._list_last_arrivals()):
+            return
+        self._arrivals, previous_coverage = [], self.query.state.coverage
+        batches = self._builder.close() + [
+            self._describe_batch(item.delivery.sender, item.partial) for item in arrivals
+        ]
+        wait_for_verdicts, draft = functools.partial(self._wait_for_verdicts, arrivals), None
+        try:
+            draft = await run_with_background(self._build_draft(self._builder, batches, True), wait_for_verdicts())
+            self._check_disk_share(self.query.user, draft.content.estimate_bytes())
+            await self.query.commit_draft(draft, self.job.plan.all_chunks, wait_for_verdicts)
+        except (PartialLostError, DiskFullError, OutputError, ProtocolError) as error:
+            self.query.record_event(f"the last batches are saved after their arrival: {error}")
+            if draft is not None:
+                abandon_partial(draft.total.handle)
+            return
+        self._builder, self.backlog_bytes = DraftBuilder(self.query.results, self.query.id), 0
+        await self._finish_commit(previous_coverage)
+
+    async def _build_draft(self, builder: DraftBuilder, batches: list[SiteBatch], is_last: bool) -> CommitDraft:
+        return await builder.build_draft(batches, await self.query.load_total(), len(self.query.state.blobs), is_last)
 
     async def _commit_batches(self) -> None:
-        previous_coverage = self.query.state.coverage
-        spacing_seconds = min(len(self._machine.jobs) / MAX_COMMITS_PER_SECOND, MAX_COMMIT_SPACING_SECONDS)
-        self._next_commit_at = get_time() + max(self.job.spec.options.view_interval, spacing_seconds)
+        previous_coverage, started_at = self.query.state.coverage, get_time()
         await self._wait_for_last_batches()
+        if self._list_last_arrivals():
+            return
+        spacing_seconds = min(len(self._machine.jobs) / MAX_COMMITS_PER_SECOND, MAX_COMMIT_SPACING_SECONDS)
+        self._next_commit_at = started_at + max(self.job.spec.options.view_interval, spacing_seconds)
+        builder, self._builder = self._builder, DraftBuilder(self.query.results, self.query.id)
         try:
             with metrics.COMMIT_SECONDS.time():
-                draft, byte_count = await self._build_draft()
-                await self._save_draft(draft)
-            await self._publisher.check_targets(self.query)
+                while self.query.state.coverage is previous_coverage:
+                    with contextlib.suppress(PartialLostError):
+                        await self._save_draft(
+                            await self._build_draft(builder, builder.close(), self._has_all_batches())
+                        )
         except DiskFullError as error:
             missing = {str(error): self.job.plan.all_chunks}
             await self._commit_end(self._end_command or EndQuery(self.job, Status.INCOMPLETE, None, missing))
             return
+        self.backlog_bytes -= builder.byte_count
+        await self._finish_commit(previous_coverage)
+
+    async def _finish_commit(self, previous_coverage: BitMap) -> None:
+        await self._publisher.check_targets(self.query)
         self._committed_at = get_time()
-        self.backlog_bytes -= byte_count
-        self._machine.remove_chunks(self.job.spec.id, draft.total.coverage - previous_coverage)
+        self._machine.remove_chunks(self.job.spec.id, self.query.state.coverage - previous_coverage)
         if not previous_coverage:
             self.query.record_event("first view")
 
@@ -298,7 +379,7 @@ class Committer:
         while True:
             saved_from = get_time()
             try:
-                self._check_disk_share(self.query.user, count_bytes(draft.content))
+                self._check_disk_share(self.query.user, draft.content.estimate_bytes())
                 await self.query.commit_draft(draft, self.job.plan.all_chunks)
                 self._save_seconds = get_time() - saved_from
                 return

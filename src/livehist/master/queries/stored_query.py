@@ -8,13 +8,13 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from typing import Any, NamedTuple, Self
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from livehist.errors import ProtocolError, UnavailableError
+from livehist.errors import UnavailableError
 from livehist.master.job_times import JobTimes
 from livehist.master.queries.commit_draft import CommitDraft
 from livehist.master.queries.diagnostics import Diagnostics
@@ -28,9 +28,9 @@ from livehist.master.queries.records import (
     check_record_version,
 )
 from livehist.master.queries.status import can_change
-from livehist.master.queries.total import Total
-from livehist.merging.handles import PartialHandle
-from livehist.merging.store import ResultStore, is_lost
+from livehist.master.queries.total import Total, load_partial
+from livehist.merging.handles import EncodedPartial
+from livehist.merging.store import ResultStore, is_lost, wait_until_complete
 from livehist.model.client_messages import ViewHeader
 from livehist.model.codec import decode, encode
 from livehist.model.derived import list_part_files
@@ -40,16 +40,16 @@ from livehist.model.plans import PlanKey
 from livehist.model.queries import LogRecord, QueryInfo, Status
 from livehist.model.time_breakdown import TimeBreakdown
 from livehist.model.timeline import MAX_TIMELINE_EVENTS
-from livehist.outputs.partial import Partial
 from livehist.storage.blobs.names import FILE_LIST_OWNER, SMALL_BLOB_BYTES, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import Entries, FencedStore
 from livehist.storage.metadata.request_log import Commit
-from livehist.tasks import get_time
+from livehist.tasks import get_time, map_bounded, run_all
 
 MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
 PUBLICATION_POLL_SECONDS = 0.05
+MAX_CONCURRENT_PARTS = 5  # Of one commit's blobs. One of the blob store's permits remains for other queries.
 WATCH_SECONDS = 15.0  # A query counts as watched for this long after a request for its progress.
 
 
@@ -192,14 +192,7 @@ class StoredQuery:
 
     async def load_total(self) -> Total:
         if self.total is None or not self.has_total:
-            handle: PartialHandle = Partial()
-            contents = await self._blobs.get_small_blobs(self.state.blobs)
-            for name in self.state.blobs:
-                content = contents[name] if name in contents else await self._blobs.get(name)
-                partial = await self.results.decode(self.id, content, sum_blob_bytes(self.state.blobs))
-                handle = await self.results.merge(self.id, [handle, partial]) if handle.coverage else partial
-            if handle.coverage != self.state.coverage:
-                raise ProtocolError(f"the blobs of query {self.id} do not match its committed coverage")
+            handle = await load_partial(self.results, self._blobs, self.id, self.state.blobs, self.state.coverage)
             self.total = await Total.from_handle(
                 self.results, self.id, handle, self.state.info.options.has_dataset_totals
             )
@@ -283,29 +276,49 @@ class StoredQuery:
             info = replace(self.state.info, shared_with=sorted(readers | {user} if may_read else readers - {user}))
             await self._write_state(replace(self.state, info=info), commit)
 
-    async def commit_draft(self, draft: CommitDraft, all_chunks: BitMap) -> None:
+    async def store_parts(
+        self, content: EncodedPartial, resources: contextlib.ExitStack, is_temporary: bool
+    ) -> list[str]:
+        """Store each part as a blob as soon as it is ready. The blobs are protected until `resources` is closed."""
+
+        async def store_part(index: int) -> str:
+            blob = await self._blobs.put(self.id, (await content.read_part(index)).content, is_temporary)
+            resources.callback(self._blobs.release, blob)
+            return blob
+
+        return await map_bounded(store_part, range(content.parts.count), MAX_CONCURRENT_PARTS)
+
+    async def commit_draft(
+        self, draft: CommitDraft, all_chunks: BitMap, *conditions: Callable[[], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Nothing is committed before all `conditions` have returned. The first exception ends the attempt."""
         total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.total.heap_bytes
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
         # Derived files are published first, and another commit then completes the query.
         status = Status.COMPLETE if total.coverage == all_chunks and not total.derived else Status.RUNNING
-        with self._announce_view(total, status):
-            blob = await self._blobs.put(self.id, draft.content, is_temporary=status is Status.RUNNING)
-            try:
-                while get_time() < self.next_commit_at:
-                    await asyncio.sleep(PUBLICATION_POLL_SECONDS)
-                blobs = [*(() if draft.is_checkpoint else self.state.blobs), blob]
-                await self._commit_state(
-                    replace(self.state, coverage=total.coverage, blobs=blobs),
-                    total,
-                    status=status,
-                    event_count=event_count,
-                    derived_byte_count=sum(file.size for file in list_part_files(total.derived)),
-                    event_count_by_site=info.event_count_by_site | added,
-                )
-            finally:
-                self._blobs.release(blob)
+        with self._announce_view(total, status), contextlib.ExitStack() as resources:
+            storing = self.store_parts(draft.content, resources, is_temporary=status is Status.RUNNING)
+            steps: list[Coroutine[Any, Any, Any]] = [
+                wait_until_complete(total.handle),
+                *(wait() for wait in conditions),
+            ]
+            blobs, *_ = await run_all([storing, *steps])
+            while get_time() < self.next_commit_at:
+                await asyncio.sleep(PUBLICATION_POLL_SECONDS)
+            await self._commit_state(
+                replace(
+                    self.state,
+                    coverage=total.coverage,
+                    blobs=blobs if draft.is_checkpoint else self.state.blobs + blobs,
+                ),
+                total,
+                status=status,
+                event_count=event_count,
+                derived_byte_count=sum(file.size for file in list_part_files(total.derived)),
+                event_count_by_site=info.event_count_by_site | added,
+            )
 
     @contextlib.contextmanager
     def _announce_view(self, total: Total, status: Status) -> Iterator[None]:

@@ -1,16 +1,25 @@
 """What the leader knows about the sum of a query's saved outputs."""
 
+import itertools
 from dataclasses import dataclass
 from typing import Self
 
 from pyroaring import BitMap
 
+from livehist.errors import ProtocolError
 from livehist.merging.handles import PartialHandle
 from livehist.merging.store import ResultStore
+from livehist.model.codec import Buffer
 from livehist.model.derived import PartsByTarget
 from livehist.outputs.dataset_totals import sum_datasets
 from livehist.outputs.encoding.partial_codec import Splits
+from livehist.outputs.encoding.segment_groups import is_segment_group
 from livehist.outputs.partial import Partial
+from livehist.storage.blobs.names import sum_blob_bytes
+from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.tasks import map_bounded
+
+MAX_CONCURRENT_READS = 4  # Of large blobs.
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,6 +53,25 @@ class Total:
     @property
     def byte_count(self) -> int:
         return self.handle.byte_count
+
+
+async def load_partial(
+    results: ResultStore, blobs: ReplicatedBlobStore, query_id: str, names: list[str], expected_coverage: BitMap
+) -> PartialHandle:
+    """Return the sum of the blobs `names`, each of which begins a partial or continues that of its predecessor."""
+    contents = await blobs.get_small_blobs(names)
+    large_names = [name for name in names if name not in contents]
+    contents |= zip(large_names, await map_bounded(blobs.get, large_names, MAX_CONCURRENT_READS), strict=True)
+    handle: PartialHandle = Partial()
+    parts: list[Buffer] = []
+    for name, next_name in itertools.zip_longest(names, names[1:]):
+        parts.append(contents.pop(name))
+        if next_name is None or not is_segment_group(contents[next_name]):
+            partial, parts = await results.decode(query_id, parts, sum_blob_bytes(names)), []
+            handle = await results.merge(query_id, [handle, partial]) if handle.coverage else partial
+    if handle.coverage != expected_coverage:
+        raise ProtocolError(f"the blobs of query {query_id} do not match its committed coverage")
+    return handle
 
 
 def _describe_total(partial: Partial) -> tuple[int, PartsByTarget, Splits]:

@@ -20,9 +20,10 @@ _ALIGNMENT = 8  # A buffer below this size is the padding of its predecessor.
 
 @dataclass(frozen=True, eq=False)
 class PieceIndex:
-    """The pieces of one content, in order. `content_id` identifies the whole content."""
+    """The pieces of a content of `size` bytes, in order. `content_id` identifies the whole content."""
 
     content_id: str
+    size: int
     digests: NDArray[np.uint64]
     offsets: NDArray[np.int64]
     sizes: NDArray[np.int64]
@@ -33,10 +34,21 @@ class PieceIndex:
         sizes = np.array([len(buffer) for buffer in buffers], np.int64)
         digests = np.array([xxhash.xxh3_64_intdigest(buffer) for buffer in buffers], np.uint64)
         content_id, offsets = xxhash.xxh3_128_hexdigest(digests.tobytes()), np.cumsum(sizes) - sizes
-        is_piece = sizes >= MIN_PIECE_BYTES
+        size, is_piece = int(sizes.sum()), sizes >= MIN_PIECE_BYTES
         following_sizes = np.append(sizes[1:], 0)
         sizes += np.where(following_sizes == -sizes % _ALIGNMENT, following_sizes, 0)
-        return cls(content_id, digests[is_piece], offsets[is_piece], sizes[is_piece])
+        return cls(content_id, size, digests[is_piece], offsets[is_piece], sizes[is_piece])
+
+    @classmethod
+    def concatenate_parts(cls, parts: Sequence[Self]) -> Self:
+        starts = np.cumsum([0, *(part.size for part in parts)])
+        return cls(
+            xxhash.xxh3_128_hexdigest("".join(part.content_id for part in parts).encode()),
+            int(starts[-1]),
+            np.concatenate([part.digests for part in parts]),
+            np.concatenate([part.offsets + start for part, start in zip(parts, starts[:-1], strict=True)]),
+            np.concatenate([part.sizes for part in parts]),
+        )
 
     @property
     def byte_count(self) -> int:

@@ -1,7 +1,9 @@
 """Answers `GetView`. A view is built when a client asks for it, so a slow client skips views."""
 
 import asyncio
+import contextlib
 import math
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -11,9 +13,12 @@ from pyroaring import BitMap
 
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.total import Total
-from livehist.master.queries.view_content import Selections, describe_outputs, encode_view
+from livehist.master.queries.view_content import Selections, describe_outputs, encode_view_part, start_view
 from livehist.master.queries.view_differences import PieceIndex, list_other_ranges
-from livehist.model.client_messages import GetView, ViewHeader, check_known_sequence
+from livehist.merging.interface import PartialLostError
+from livehist.merging.part_stream import PartStream
+from livehist.merging.store import choose_part_bytes
+from livehist.model.client_messages import ContentCopy, GetView, ViewHeader, check_known_sequence
 from livehist.model.codec import Buffer
 from livehist.model.message import Done, Message
 from livehist.tasks import get_time
@@ -24,6 +29,7 @@ MIN_COMMIT_WAIT_SECONDS = 1.0  # A client that waits less would probably discard
 MAX_COMMIT_WAIT_SECONDS = 600.0
 CACHE_BYTES = 256 * 1024**2
 CACHE_SECONDS = 10.0  # The clients that watch one query ask for a view at nearly the same time.
+MIN_INDEXED_BYTES = 128 << 10  # A smaller view is always sent whole.
 INDEX_CACHE_BYTES = 64 * 1024**2
 INDEX_CACHE_SECONDS = 600.0  # A client whose previous view is older gets the whole content.
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
@@ -33,14 +39,23 @@ MAX_COMMIT_DELAY_SECONDS = 10.0
 _ViewKey = tuple[str, Selections]  # With the query ID.
 
 
+class _ViewPart(NamedTuple):
+    pieces: PieceIndex
+    content: Buffer
+
+
 class _CachedView(NamedTuple):
     coverage: BitMap  # Its identity is that of the total.
-    content: Buffer
-    pieces: PieceIndex | None
+    parts: PartStream[_ViewPart]
+    byte_count: int  # An estimate, if it has several parts.
+
+
+def _build_part(pieces: PieceIndex, buffers: list[Buffer]) -> _ViewPart:
+    return _ViewPart(pieces, buffers[0] if len(buffers) == 1 else b"".join(buffers))
 
 
 def _count_entry_bytes(view: _CachedView) -> int:
-    return min(CACHE_BYTES, 4096 + len(view.content))
+    return min(CACHE_BYTES, 4096 + view.byte_count)
 
 
 def _count_index_bytes(index: PieceIndex) -> int:
@@ -70,37 +85,68 @@ class ViewPublisher:
         description = None
         if request.describe_outputs:
             description = await query.results.read(query.id, describe_outputs, total.shown)
-        view = await self._build_view(query, total, request.selections)
-        base = self._indexes.get((query.id, request.base_content_id))
-        copies = view.pieces.list_copies(base) if view.pieces and base else []
+        try:
+            parts = await self._build_view(query, total, request.selections)
+        except PartialLostError:  # The client asks again.
+            return Reply()
+        base, copies = self._indexes.get((query.id, request.base_content_id)), list[ContentCopy]()
 
-        def complete_header(header: ViewHeader) -> ViewHeader:
+        async def build_payload(index: int) -> list[Buffer]:
+            """Leave out what `base` has, and add that to `copies`."""
+            pieces, content = await parts.get_part(index)
+            if part_copies := pieces.list_copies(base) if base else []:
+                start = sum([(await parts.get_part(earlier)).pieces.size for earlier in range(index)])
+                copies.extend(copy._replace(offset=start + copy.offset) for copy in part_copies)
+            return list_other_ranges(memoryview(content), part_copies)
+
+        async def build_header() -> Message:
+            message: Message = (
+                header if isinstance(header, ViewHeader) else await _wait_for_header(header, commit_deadline)
+            )
+            if not (isinstance(message, ViewHeader) and parts.is_complete):
+                return Done()
             if is_paced and total.byte_count > MIN_PACED_BYTES and not query.status.is_final:
                 query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
-            content_id = view.pieces.content_id if view.pieces else ""
-            return replace(header, description=description, content_id=content_id, copies=copies)
+            content_id = self._save_index(query.id, await parts.list_parts())
+            return replace(message, description=description, content_id=content_id, copies=copies)
 
-        async def wait_for_header(header: asyncio.Future[Message]) -> Message:
-            await asyncio.wait([header], timeout=commit_deadline - get_time())
-            message = header.result() if header.done() else Done()
-            return complete_header(message) if isinstance(message, ViewHeader) else message
+        async def iter_later_items() -> AsyncIterator[list[Buffer] | Message]:
+            with contextlib.suppress(PartialLostError):
+                for index in range(1, parts.count):
+                    yield await build_payload(index)
+            yield await build_header()
 
-        payload = list_other_ranges(memoryview(view.content), copies)
-        if isinstance(header, ViewHeader):
-            return Reply(complete_header(header), payload)
-        return Reply(asyncio.create_task(wait_for_header(header)), payload)
+        payload = await build_payload(0)
+        if parts.count == 1 and isinstance(header, ViewHeader):
+            return Reply(await build_header(), payload)
+        return Reply(payload=payload, continuation=iter_later_items())
 
-    async def _build_view(self, query: StoredQuery, total: Total, selections: Selections) -> _CachedView:
-        """Each view is built once, however many clients wait for it."""
+    def _save_index(self, query_id: str, parts: list[_ViewPart]) -> str:
+        """Return the content ID by which the client can name this view as a base, if it is large enough."""
+        if sum(part.pieces.size for part in parts) < MIN_INDEXED_BYTES:
+            return ""
+        index = PieceIndex.concatenate_parts([part.pieces for part in parts]) if parts[1:] else parts[0].pieces
+        self._indexes[query_id, index.content_id] = index
+        return index.content_id
+
+    async def _build_view(self, query: StoredQuery, total: Total, selections: Selections) -> PartStream[_ViewPart]:
+        """Return once the first part is ready. Each view is built once, however many clients wait for it."""
         key = (query.id, selections)
         async with self._build_locks.setdefault(key, asyncio.Lock()):
-            if (view := self._latest.get(key)) is None or view.coverage is not total.coverage:
-                index, buffers = await query.results.read_content(query.id, encode_view, total.shown, selections)
-                content = buffers[0] if len(buffers) == 1 else b"".join(buffers)
-                view = self._latest[key] = _CachedView(total.coverage, content, index)
-                if index is not None:
-                    self._indexes[query.id, index.content_id] = index
-        return view
+            if (view := self._latest.get(key)) is None or view.coverage is not total.coverage or view.parts.error:
+                status = query.pending_view.status if query.pending_view else query.status
+                part_bytes = choose_part_bytes(total.shown, is_urgent=status.is_final)
+                parts = await query.results.stream_parts(
+                    query.id, start_view, encode_view_part, _build_part, total.shown, selections, part_bytes
+                )
+                byte_count = len((await parts.get_part(0)).content) + (parts.count - 1) * part_bytes
+                view = self._latest[key] = _CachedView(total.coverage, parts, byte_count)
+        return view.parts
+
+
+async def _wait_for_header(header: asyncio.Future[Message], deadline: float) -> Message:
+    await asyncio.wait([header], timeout=deadline - get_time())
+    return header.result() if header.done() else Done()
 
 
 async def _wait_for_view(

@@ -19,7 +19,7 @@ from livehist.master.reuse.keys import get_reuse_key
 from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
 from livehist.master.reuse.translation import Extract, translate_totals
 from livehist.model.chunks import ChunkPlan
-from livehist.model.codec import count_bytes, decode, encode
+from livehist.model.codec import decode, encode
 from livehist.model.derived import PartsByTarget, list_part_files, merge_parts
 from livehist.model.fileset_paths import FILESET_PATHS_FILE, DatasetPaths
 from livehist.model.subchunks import select_descendants
@@ -210,11 +210,11 @@ class ResultReuse:
             query.id, translate_totals, handles, extracts, derived, is_keyed, keeps_moments, is_unmeasured
         )
         total = await Total.from_handle(results, query.id, handle, is_keyed)
-        content = (await results.encode(query.id, handle)).content
-        self._table.check_disk_share(query.user, count_bytes(content))
-        resources.callback(self._table.blobs.release, blob := await self._table.blobs.put(query.id, content))
+        content = await results.encode(query.id, handle)
+        self._table.check_disk_share(query.user, await content.measure_bytes())
+        blobs = await query.store_parts(content, resources, is_temporary=False)
         event_count = plan.count_events(total.coverage)
-        query.state = replace(query.state, coverage=total.coverage, blobs=[blob])
+        query.state = replace(query.state, coverage=total.coverage, blobs=blobs)
         query.total, query.heap_bytes = total, total.heap_bytes
         options = replace(options, has_dataset_totals=is_keyed)
         _set_info(query, options=options, event_count=event_count, reused_event_count=event_count)

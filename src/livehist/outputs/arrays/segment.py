@@ -2,13 +2,15 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator, Sequence
+import threading
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from livehist.errors import LivehistError
 from livehist.model.codec import Buffer
 from livehist.outputs.arrays.exact import MIN_PACKED_LENGTH, ExactArray
 from livehist.outputs.encoding.array_codec import (
@@ -31,6 +33,10 @@ MAX_BATCH_LENGTH = 8  # Addends that are decoded together, with one hand-over of
 _MAX_GATHERED_FRACTION = 0.75  # With more filled tiles, omitting the others saves less than the copy costs.
 
 TileMask = NDArray[np.bool_]  # Of `SEGMENT_TILE_COUNT` items.
+
+
+class MissingSegmentError(LivehistError):
+    """An operation needs the values of an `ArrivingSegment`. It can be repeated once they have arrived."""
 
 
 def count_tiles(length: int) -> int:
@@ -92,6 +98,16 @@ class ArraySegment:
     def is_packed(self) -> bool:
         return bool(self.content.record.packed_sizes) or self.content.record.length < MIN_PACKED_LENGTH
 
+    def resolve(self) -> "ArraySegment":
+        return self
+
+    def list_missing(self) -> "list[ArrivingSegment]":
+        return []
+
+    def estimate_size(self) -> int:
+        record = self.content.record
+        return record.length * (9 if record.term_count > 1 else 8)
+
     def get_checksum(self) -> int:
         if self.known_checksum is None:
             self.known_checksum = compute_checksum(self.buffers)
@@ -120,10 +136,76 @@ class ArraySegment:
             release_pages(buffer)
 
 
-def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None) -> Tiles:
-    """Return the sum in new memory. `mask` must include the tiles of all `segments`, and is their union by default."""
-    if mask is None:
-        mask = functools.reduce(np.logical_or, {segment.mask.tobytes(): segment.mask for segment in segments}.values())
+class _DeferredSegment:
+    """A packed segment of which only `mask` is known until `segment` is set."""
+
+    def __init__(self, mask: TileMask) -> None:
+        self.mask = mask
+        self.segment: ArraySegment | None = None
+
+    @property
+    def tile_count(self) -> int:
+        return int(np.count_nonzero(self.mask))
+
+    @property
+    def is_packed(self) -> bool:
+        return self.segment is None or self.segment.is_packed
+
+    def estimate_size(self) -> int:
+        return 9 * TILE_LENGTH * self.tile_count if self.segment is None else self.segment.estimate_size()
+
+
+class ArrivingSegment(_DeferredSegment):
+    """The segment at `position` of the partial that is being received as `source_id`."""
+
+    def __init__(self, mask: TileMask, source_id: int, position: int) -> None:
+        super().__init__(mask)
+        self.source_id = source_id
+        self.position = position
+
+    def resolve(self) -> ArraySegment:
+        if self.segment is None:
+            raise MissingSegmentError(f"segment {self.position} of a partial has not arrived")
+        return self.segment
+
+    def list_missing(self) -> "list[ArrivingSegment]":
+        return [self] if self.segment is None else []
+
+
+class ComputedSegment(_DeferredSegment):
+    """`convert(addends)`, which the first thread that needs it computes. The addends are then freed."""
+
+    def __init__(self, addends: "Addends", convert: "Callable[[Addends], ArraySegment]") -> None:
+        super().__init__(_unite_masks(addends))
+        self.addends = addends
+        self._convert = convert
+        self._lock = threading.Lock()
+
+    def resolve(self) -> ArraySegment:
+        with self._lock:
+            if self.segment is None:
+                self.segment, self.addends = self._convert(self.addends), ()
+        return self.segment
+
+    def list_missing(self) -> list[ArrivingSegment]:
+        return list_missing_segments(self.addends)
+
+
+Segment = ArraySegment | ArrivingSegment | ComputedSegment
+Addends = tuple[Segment, ...]
+
+
+def list_missing_segments(segments: Sequence[Segment]) -> list[ArrivingSegment]:
+    return [missing for segment in segments for missing in segment.list_missing()]
+
+
+def _unite_masks(segments: Sequence[Segment]) -> TileMask:
+    return functools.reduce(np.logical_or, {segment.mask.tobytes(): segment.mask for segment in segments}.values())
+
+
+def sum_segments(addends: Sequence[Segment], mask: TileMask | None = None) -> Tiles:
+    """Return the sum in new memory. `mask` must include the tiles of all `addends`, and is their union by default."""
+    mask, segments = _unite_masks(addends) if mask is None else mask, [addend.resolve() for addend in addends]
     total = ExactArray(TILE_LENGTH * mask.tobytes().count(True))
     segments = sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True)
     for start in range(0, len(segments), MAX_BATCH_LENGTH):
@@ -142,16 +224,21 @@ def sum_segments(segments: Sequence[ArraySegment], mask: TileMask | None = None)
 
 
 @contextlib.contextmanager
-def borrow_sum(segments: Sequence[ArraySegment], mask: TileMask) -> Iterator[ExactArray]:
+def borrow_sum(segments: Sequence[Segment], mask: TileMask) -> Iterator[ExactArray]:
     """Like `sum_segments`, for a caller that only reads the values, so that a single segment needs no copy."""
     if len(segments) > 1 or not np.array_equal(segments[0].mask, mask):
         yield sum_segments(segments, mask).values
     else:
-        yield _pad_last_tile(decode_arrays([segments[0].read_content()])[0])
-        segments[0].release_pages()
+        yield _pad_last_tile(decode_arrays([segments[0].resolve().read_content()])[0])
+        segments[0].resolve().release_pages()
 
 
-def merge_segments(segments: Sequence[ArraySegment]) -> ArraySegment:
+def pack_segments(segments: Sequence[Segment], array_bytes: int) -> ArraySegment:
+    with borrow_sum(segments, mask := _unite_masks(segments)) as values:
+        return Tiles(mask, values).pack(array_bytes)
+
+
+def merge_segments(segments: Sequence[Segment]) -> ArraySegment:
     """Return the sum as a dense segment in memory."""
     tiles = sum_segments(segments)
     for buffer in tiles.values.buffers:

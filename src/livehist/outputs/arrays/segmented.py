@@ -3,6 +3,7 @@
 See journal/segmented-partials.md.
 """
 
+import functools
 import itertools
 import os
 from collections.abc import Callable, Iterator, Sequence
@@ -15,11 +16,16 @@ from livehist.outputs.arrays.exact import ZERO_OFFSET, ExactArray
 from livehist.outputs.arrays.segment import (
     MAX_BATCH_LENGTH,
     SEGMENT_LENGTH,
+    Addends,
     ArraySegment,
+    ComputedSegment,
+    Segment,
     Tiles,
     borrow_sum,
     build_full_mask,
+    list_missing_segments,
     merge_segments,
+    pack_segments,
     sum_segments,
 )
 from livehist.outputs.kernels.calls import Floats, Offsets, Rows
@@ -35,13 +41,12 @@ _MIN_PARALLEL_ADDENDS = 2  # With fewer per segment, handing over the GIL costs 
 _MIN_UNROUNDED_COUNT = 64  # Of segments.
 _MAX_UNROUNDED_SIZE_RATIO = 1.2  # Rounding runs at five times the speed of a 1 Gbit/s link, so it must save a fifth.
 
-Addends = tuple[ArraySegment, ...]
-
 
 class SegmentedArray(ExactArray):
     """The elements from `index * SEGMENT_LENGTH` on are the sum of `addends_by_index[index]`, or zero without it.
 
     Packed or spilled addends are summed late, in one parallel pass, which costs a third of summing them in pairs.
+    Merging arrays of equal layout reads no values, so it can precede the arrival of their segments.
     It has no `buffers` or `carries`; `to_dense` returns an array that has.
     """
 
@@ -61,10 +66,16 @@ class SegmentedArray(ExactArray):
     @classmethod
     def pack_array(cls, array: ExactArray) -> "SegmentedArray":
         """Return `array` with one packed addend per segment. A segmented `array` changes to that form itself."""
-        if isinstance(array, SegmentedArray):
-            pack_addends([array])
-            return array
-        return cls(array.length, {index: (tiles.pack(8 * array.length),) for index, tiles in _iter_tiles(array)})
+        (result := cls.pack_on_use(array))._resolve_available()
+        return result
+
+    @classmethod
+    def pack_on_use(cls, array: ExactArray) -> "SegmentedArray":
+        """Like `pack_array`, but each segment is packed on its first use. Until then, `array` must not change."""
+        result = cls.wrap_array(array)
+        predicate = _needs_packing if result is array else bool
+        result._defer_conversion(predicate, functools.partial(pack_segments, array_bytes=8 * array.length))
+        return result
 
     def to_dense(self) -> ExactArray:
         return self.get_slice(0, self.length)
@@ -100,12 +111,13 @@ class SegmentedArray(ExactArray):
             self._append_moved_rows(targets, other, rows)
         addends = self.addends_by_index.values()
         if has_memory(self.estimate_encoded_size()):
-            _replace_addends([self], _is_sum_due, merge_segments)
+            self._defer_conversion(_is_sum_due, merge_segments)
+            self._resolve_available()
         elif (
             sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
             or max(map(len, addends)) > _MAX_DEFERRED_COUNT
         ):
-            pack_addends([self])
+            self.pack_array(self)
 
     def add_rows_to(self, total: ExactArray, targets: Offsets, rows: Rows) -> None:
         if (np.diff(rows.columns) < 0).any():
@@ -121,19 +133,21 @@ class SegmentedArray(ExactArray):
                         total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
 
     def round(self) -> "SegmentedArray":
-        """A very long array keeps its packed sums exact if rounding hardly shrinks a sample of them."""
+        """A very long array keeps its packed sums exact unless rounding shrinks a sample of the available ones."""
+        array_bytes = 8 * self.length
 
         def round_addends(segments: Addends) -> ArraySegment:
             mask, values = sum_segments(segments)
-            return Tiles(mask, values.round()).pack(8 * self.length)
+            return Tiles(mask, values.round()).pack(array_bytes)
 
-        result = self.copy()
+        result, keeps_terms = self.copy(), False
         packed = [segments for segments in result.addends_by_index.values() if not _needs_packing(segments)]
-        sample = packed[:: len(packed) // 4] if len(packed) >= _MIN_UNROUNDED_COUNT else []
-        exact_bytes = sum(count_bytes(segment.buffers) for (segment,) in sample)
-        rounded_bytes = sum(count_bytes(round_addends(segments).buffers) for segments in sample)
-        keeps_terms = exact_bytes < _MAX_UNROUNDED_SIZE_RATIO * rounded_bytes
-        _replace_addends([result], _needs_packing if keeps_terms else _needs_rounding, round_addends)
+        if len(packed) >= _MIN_UNROUNDED_COUNT:
+            sample = [segments for segments in packed[:: len(packed) // 4] if not list_missing_segments(segments)]
+            exact_bytes = sum(count_bytes(segment.resolve().buffers) for (segment,) in sample)
+            rounded_bytes = sum(count_bytes(round_addends(segments).buffers) for segments in sample)
+            keeps_terms = exact_bytes <= _MAX_UNROUNDED_SIZE_RATIO * rounded_bytes
+        result._defer_conversion(_needs_packing if keeps_terms else _needs_rounding, round_addends)
         return result
 
     def to_floats(self) -> Floats:
@@ -146,11 +160,23 @@ class SegmentedArray(ExactArray):
                 term[index * SEGMENT_LENGTH :][:SEGMENT_LENGTH] = part
         return terms
 
-    def list_segments(self) -> list[tuple[int, ArraySegment]]:
+    def list_segments(self) -> list[tuple[int, Segment]]:
         return [(index, segment) for index in sorted(self.addends_by_index) for segment in self.addends_by_index[index]]
 
     def append_addends(self, index: int, segments: Addends) -> None:
         self.addends_by_index[index] = self.addends_by_index.get(index, ()) + segments
+
+    def _defer_conversion(
+        self, predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]
+    ) -> None:
+        """Each replacement is atomic for other threads that read this array."""
+        for index, segments in self.addends_by_index.items():
+            if predicate(segments):
+                self.addends_by_index[index] = (ComputedSegment(segments, convert),)
+
+    def _resolve_available(self) -> None:
+        deferred = [segment for _, segment in self.list_segments() if not isinstance(segment, ArraySegment)]
+        resolve_segments([segment for segment in deferred if not segment.list_missing()])
 
     def _read_segment(self, index: int) -> ExactArray:
         length = min(SEGMENT_LENGTH, self.length - index * SEGMENT_LENGTH)
@@ -177,42 +203,31 @@ class SegmentedArray(ExactArray):
             self._append_array(convert_window(window), start // SEGMENT_LENGTH)
 
 
-def pack_addends(arrays: Sequence[SegmentedArray]) -> None:
-    """Leave one packed addend per segment."""
-    byte_count = sum(8 * array.length for array in arrays)
-    _replace_addends(arrays, _needs_packing, lambda segments: sum_segments(segments).pack(byte_count))
-
-
-def _replace_addends(
-    arrays: Sequence[SegmentedArray], predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]
-) -> None:
-    """Each replacement frees its addends at once, and is atomic for other threads that read its array."""
-
-    def replace_segment(location: tuple[dict[int, Addends], int]) -> None:
-        addends_by_index, index = location
-        addends_by_index[index] = (convert(addends_by_index[index]),)
-
-    tables = [array.addends_by_index for array in arrays]
-    locations = [(table, index) for table in tables for index, segments in table.items() if predicate(segments)]
-    parallel_count = sum(len(table[index]) >= _MIN_PARALLEL_ADDENDS for table, index in locations)
-    if _THREAD_COUNT == 1 or parallel_count < 2 * _THREAD_COUNT:
-        for location in locations:
-            replace_segment(location)
-        return
-    with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
-        list(pool.map(replace_segment, locations))
+def resolve_segments(segments: Sequence[Segment]) -> list[ArraySegment]:
+    sums = [
+        item for item in segments if isinstance(item, ComputedSegment) and len(item.addends) >= _MIN_PARALLEL_ADDENDS
+    ]
+    if _THREAD_COUNT > 1 and len(sums) > 1:
+        with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
+            list(pool.map(ComputedSegment.resolve, sums))
+    return [segment.resolve() for segment in segments]
 
 
 def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
     """Copy the segments of the packed `arrays` out of received partials, if merges have replaced most of those."""
 
-    def retains_unused_memory(segments: Sequence[ArraySegment]) -> bool:
-        buffers = [buffer for segment in segments for buffer in segment.buffers]
+    def retains_unused_memory(segments: Sequence[Segment]) -> bool:
+        buffers = [buffer for item in segments if (segment := _find_resolved(item)) for buffer in segment.buffers]
         return count_retained_bytes(buffers) > 2 * count_bytes(buffers)
 
     if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
         byte_count = sum(array.estimate_encoded_size() for array in arrays)
-        _replace_addends(arrays, retains_unused_memory, lambda segments: segments[0].store(byte_count))
+        for array in arrays:
+            array._defer_conversion(retains_unused_memory, lambda segments: segments[0].resolve().store(byte_count))
+
+
+def _find_resolved(segment: Segment) -> ArraySegment | None:
+    return segment if isinstance(segment, ArraySegment) else segment.segment
 
 
 class _RowLocator:
@@ -266,14 +281,15 @@ def _needs_packing(segments: Addends) -> bool:
 
 
 def _needs_rounding(segments: Addends) -> bool:
-    record = segments[0].content.record
-    return _needs_packing(segments) or record.term_count > 1 or record.has_carries
+    if _needs_packing(segments) or (segment := _find_resolved(segments[0])) is None:
+        return True
+    return segment.content.record.term_count > 1 or segment.content.record.has_carries
 
 
 def _is_sum_due(segments: Addends) -> bool:
-    return len(segments) >= MAX_BATCH_LENGTH or sum(not segment.is_packed for segment in segments) > 1
+    is_due = len(segments) >= MAX_BATCH_LENGTH or sum(not segment.is_packed for segment in segments) > 1
+    return is_due and not list_missing_segments(segments)
 
 
 def _estimate_size(segments: Addends) -> int:
-    records = (segment.content.record for segment in segments)
-    return sum(record.length * (9 if record.term_count > 1 else 8) for record in records)
+    return sum(segment.estimate_size() for segment in segments)

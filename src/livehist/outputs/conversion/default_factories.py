@@ -12,7 +12,7 @@ from pyroaring import BitMap
 
 # Results that users have pickled name `ValueFactory` in this module.
 from livehist.outputs.conversion.results import INSTANCE_FACTORY_PREFIX, VALUE_FACTORY_PREFIX, ValueFactory
-from livehist.outputs.encoding.partial_codec import PartialFields, encode_partial
+from livehist.outputs.encoding.partial_codec import PartEncoder, PartialFields
 from livehist.outputs.instance_factories import InstanceFactory
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.user_instances import is_histogram_class
@@ -40,7 +40,7 @@ def is_constant_default(factory: Any, value: Any) -> bool:
 
 
 def encode_default(node: AnyNode) -> str:
-    buffers = encode_partial(PartialFields(BitMap(), node.copy(), {}, None, {}), dense=False)
+    buffers = PartEncoder(PartialFields(BitMap(), node.copy(), {}, None, {})).encode_part(0)
     return VALUE_FACTORY_PREFIX + base64.b85encode(b"".join(buffers)).decode()
 
 

@@ -17,7 +17,7 @@ from livehist.outputs.conversion.instance_sums import InstanceGroup, sum_groups
 from livehist.outputs.conversion.known_classes import load_class
 from livehist.outputs.conversion.library_items import restore_library_item
 from livehist.outputs.conversion.rankings import build_top_k
-from livehist.outputs.encoding.partial_codec import decode_partial
+from livehist.outputs.encoding.partial_codec import decode_first_part
 from livehist.outputs.encoding.plain import decode_plain
 from livehist.outputs.instance_factories import InstanceFactory
 from livehist.outputs.nodes.base import ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode
@@ -38,8 +38,8 @@ class ValueFactory(NamedTuple):
     text: str
 
     def __call__(self) -> Any:
-        root = decode_partial(bytearray(base64.b85decode(self.text.removeprefix(VALUE_FACTORY_PREFIX)))).root
-        return build_value(root or NoneNode())
+        fields, _ = decode_first_part(bytearray(base64.b85decode(self.text.removeprefix(VALUE_FACTORY_PREFIX))), 0)
+        return build_value(fields.root or NoneNode())
 
 
 def load_factory(text: str) -> Any:

@@ -1,11 +1,16 @@
 """The stored and transmitted form of a partial.
 
 In order: a fixed prefix; a MessagePack header, with the coverage and the nodes; a body, with the sections of the
-header's lists, columns and short arrays; the checksum of all that; and the segments of the long arrays, whose checksums
-are in the header. Each part is padded to 8 bytes. Numbers are little-endian. Version 1 ends after the body.
+header's lists, columns and short arrays; and the checksum of all that. This is the head. The segments of the long
+arrays follow in groups, so that the head can be sent and merged before they exist. Everything is padded to 8 bytes.
+Numbers are little-endian. Version 1 ends after the body.
 """
 
+import contextlib
+import itertools
+import math
 import struct
+from collections.abc import Iterator
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -14,21 +19,30 @@ from msgspec import Meta, Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError, ProtocolError
+from livehist.migrations.outputs.segments import InlineRecord, build_segment_table
 from livehist.migrations.outputs.trees import migrate_trees
 from livehist.model.codec import Buffer, check_format_version
 from livehist.model.derived import PartsByTarget
 from livehist.model.subchunks import INDEX_LIMIT
 from livehist.outputs.arrays.exact import ExactArray, ExactScalar
-from livehist.outputs.arrays.segment import SEGMENT_LENGTH, SEGMENT_TILE_COUNT, ArraySegment, count_tiles
+from livehist.outputs.arrays.segment import (
+    SEGMENT_LENGTH,
+    SEGMENT_TILE_COUNT,
+    ArrivingSegment,
+    Segment,
+    count_tiles,
+    list_missing_segments,
+)
 from livehist.outputs.arrays.segmented import (
     MIN_SEGMENTED_LENGTH,
     SegmentedArray,
-    pack_addends,
     release_sparse_payloads,
+    resolve_segments,
 )
 from livehist.outputs.encoding.array_codec import ArrayRecord, EncodedArray, Size, decode_arrays, encode_arrays
 from livehist.outputs.encoding.plain import decode_integer, encode_integer
 from livehist.outputs.encoding.sections import SectionReader, compute_padded_size, pad_sections
+from livehist.outputs.encoding.segment_groups import SegmentReader, encode_group
 from livehist.outputs.kernels.calls import join_buffers
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
 from livehist.outputs.nodes.base import Fragment, check_format
@@ -37,7 +51,7 @@ from livehist.outputs.nodes.tabulation import tabulate_histograms
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sIQQ")  # Magic, version, header size, body size.
 _CHECKSUM_BYTES = 8
@@ -72,18 +86,11 @@ class _FragmentRecord(Struct, array_like=True):
     size: Size
 
 
-class _ArraySegmentRecord(Struct, array_like=True):
-    index: Size
-    tile_mask: Annotated[bytes, Meta(min_length=SEGMENT_TILE_COUNT // 8, max_length=SEGMENT_TILE_COUNT // 8)]
-    array: ArrayRecord
-    checksum: int
-
-
 class _SegmentedArrayRecord(Struct):
     """A MessagePack map, whereas `ArrayRecord` is an array. Segments with equal indexes are addends."""
 
     length: Size
-    segments: list[_ArraySegmentRecord]
+    segments: list[Any]  # The index and the tile mask of each.
 
 
 class _FieldWriter:
@@ -92,7 +99,8 @@ class _FieldWriter:
     def __init__(self) -> None:
         self.records: list[Struct | None] = []
         self.arrays_by_position: dict[int, ExactArray] = {}
-        self.long_arrays: list[SegmentedArray] = []
+        self.segments: list[Segment] = []
+        self.decoded_size = 0  # Of the short arrays.
         self._sections_by_position: dict[int, list[Buffer]] = {}
 
     def add_field(self, field: ExactScalar | Fragment | ExactArray) -> Struct | None:
@@ -115,16 +123,16 @@ class _FieldWriter:
         short_arrays = encode_arrays([self.arrays_by_position[position] for position in short_positions], dense)
         for position, encoded in zip(short_positions, short_arrays, strict=True):
             self.records[position], self._sections_by_position[position] = encoded
-        convert_array = SegmentedArray.wrap_array if dense else SegmentedArray.pack_array
+        self.decoded_size = sum(encoded.record.decoded_size for encoded in short_arrays)
+        convert_array = SegmentedArray.wrap_array if dense else SegmentedArray.pack_on_use
+        long_arrays = [convert_array(self.arrays_by_position[position]) for position in long_positions]
         if not dense:
-            pack_addends([array for array in self.arrays_by_position.values() if isinstance(array, SegmentedArray)])
-        for position in long_positions:
-            self.long_arrays.append(array := convert_array(self.arrays_by_position[position]))
-            self.records[position] = _build_segmented_record(array)
-        decoded_size = sum(encoded.record.decoded_size for encoded in short_arrays)
-        decoded_size += sum(segment.content.record.decoded_size for segment in self._list_segments())
-        if decoded_size > MAX_DECODED_BYTES:
-            raise OutputError(f"the exact sums need {decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
+            release_sparse_payloads(long_arrays)
+        for position, array in zip(long_positions, long_arrays, strict=True):
+            segments = array.list_segments()
+            entries = [(index, np.packbits(segment.mask).tobytes()) for index, segment in segments]
+            self.records[position] = _SegmentedArrayRecord(array.length, entries)
+            self.segments += [segment for _, segment in segments]
 
     def list_body_parts(self) -> list[Buffer]:
         return pad_sections(
@@ -141,31 +149,19 @@ class _FieldWriter:
             release_pages(part)
         return body
 
-    def list_segment_buffers(self) -> list[Buffer]:
-        return [buffer for segment in self._list_segments() for buffer in segment.read_buffers()]
-
-    def _list_segments(self) -> list[ArraySegment]:
-        return [segment for array in self.long_arrays for _, segment in array.list_segments()]
-
-
-def _build_segmented_record(array: SegmentedArray) -> _SegmentedArrayRecord:
-    records = [
-        _ArraySegmentRecord(index, np.packbits(segment.mask).tobytes(), segment.content.record, segment.get_checksum())
-        for index, segment in array.list_segments()
-    ]
-    return _SegmentedArrayRecord(array.length, records)
-
 
 class _FieldReader:
     """Creates empty fields while the header is decoded, and fills them once their total size has been checked."""
 
-    def __init__(self) -> None:
+    def __init__(self, version: int, source_id: int) -> None:
+        self._version = version
+        self._source_id = source_id
         self._body_fields: list[tuple[Any, _FragmentRecord | ArrayRecord, list[int]]] = []
-        self._segment_records: list[tuple[SegmentedArray, _ArraySegmentRecord]] = []
+        self.segments: list[ArrivingSegment] = []
+        self.inline_records: list[InlineRecord] = []
         self.output_size = 0
         self.decoded_size = 0
         self.body_size = 0
-        self.segments_size = 0
 
     def create_field(self, field_class: type, raw_record: Any) -> Any:
         if field_class is ExactScalar:
@@ -200,75 +196,117 @@ class _FieldReader:
         for array, decoded in zip(arrays, decode_arrays(encoded_arrays), strict=True):
             array.buffers, array.carries = decoded.buffers, decoded.carries
 
-    def read_segments(self, reader: SectionReader) -> None:
-        """The segments stay encoded. All are validated here, so that no merge can fail halfway."""
-        for array, record in self._segment_records:
-            mask = np.unpackbits(np.frombuffer(record.tile_mask, np.uint8)).view(np.bool_)
-            tile_limit = count_tiles(array.length - record.index * SEGMENT_LENGTH)
-            check_format(tile_limit > 0 and not mask[tile_limit:].any(), "segment position")
-            check_format(0 < int(np.count_nonzero(mask)) == count_tiles(record.array.length), "tile count")
-            data = reader.read_section(compute_padded_size(record.array.list_section_sizes()))
-            segment = ArraySegment.from_buffer(mask, record.array, data, record.checksum)
-            segment.validate()
-            array.append_addends(record.index, (segment,))
-
     def _create_segmented_array(self, record: _SegmentedArrayRecord) -> SegmentedArray:
         array = SegmentedArray(record.length, {})
         self.output_size += 8 * record.length
-        for segment in record.segments:
-            self._segment_records.append((array, segment))
-            self.decoded_size += segment.array.decoded_size
-            self.segments_size += compute_padded_size(segment.array.list_section_sizes())
+        if self._version <= 5:
+            self.inline_records += msgspec.convert(record.segments, list[InlineRecord])
+            record.segments = [item[:2] for item in record.segments]
+        for index, tile_mask in msgspec.convert(record.segments, list[tuple[Size, bytes]]):
+            mask = np.unpackbits(np.frombuffer(tile_mask, np.uint8)).view(np.bool_)
+            tile_limit = count_tiles(array.length - index * SEGMENT_LENGTH)
+            is_inside = len(mask) == SEGMENT_TILE_COUNT and tile_limit > 0 and not mask[tile_limit:].any()
+            check_format(is_inside, "segment position")
+            self.segments.append(ArrivingSegment(mask, self._source_id, len(self.segments)))
+            array.append_addends(index, (self.segments[-1],))
         return array
 
 
-def encode_partial(fields: PartialFields, dense: bool, joins_body: bool = True) -> list[Buffer]:
-    root, moments_root = (node and tabulate_histograms(node) for node in (fields.root, fields.moments_root))
-    header_fields = _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived)
-    writer = _FieldWriter()
-    header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
-    if writer.arrays_by_position:
-        writer.encode_arrays(dense)
-        records = iter(writer.records)
-        header = msgspec.msgpack.encode(header_fields, enc_hook=lambda _: next(records))
-    if writer.long_arrays and not dense:
-        release_sparse_payloads(writer.long_arrays)
-    body = [writer.join_body()] if joins_body else writer.list_body_parts()
-    head = b"".join([_PREFIX.pack(_MAGIC, FORMAT_VERSION, len(header), sum(map(len, body))), *pad_sections([header])])
-    return [head, *body, _encode_checksum([head, *body]), *writer.list_segment_buffers()]
+class PartEncoder:
+    """Encodes `fields` in parts, whose concatenation is the encoded partial. Several threads may encode parts.
+
+    With segments of more than twice `part_bytes`, part 0 is the head, and each other one is a group of that size.
+    The fields must not change until the last part has been encoded. Unless `joins_body`, each section has a buffer.
+    """
+
+    def __init__(
+        self, fields: PartialFields, part_bytes: float = math.inf, dense: bool = False, joins_body: bool = True
+    ) -> None:
+        root, moments_root = (node and tabulate_histograms(node) for node in (fields.root, fields.moments_root))
+        header_fields = _Header(fields.coverage.serialize(), root, fields.splits, moments_root, fields.derived)
+        writer = _FieldWriter()
+        header = msgspec.msgpack.encode(header_fields, enc_hook=writer.add_field)
+        if writer.arrays_by_position:
+            writer.encode_arrays(dense)
+            records = iter(writer.records)
+            header = msgspec.msgpack.encode(header_fields, enc_hook=lambda _: next(records))
+        body = [writer.join_body()] if joins_body else writer.list_body_parts()
+        prefix = _PREFIX.pack(_MAGIC, FORMAT_VERSION, len(header), sum(map(len, body)))
+        head = [b"".join([prefix, *pad_sections([header])]), *body]
+        self._checksum = compute_checksum(head)
+        self._head = [*head, self._checksum.to_bytes(_CHECKSUM_BYTES, "little")]
+        self._segments = writer.segments
+        self._groups = _divide_segments(writer.segments, part_bytes)
+        self._decoded_sizes = {-1: writer.decoded_size}  # By part, after that of the body.
+
+    def list_requirements(self) -> list[dict[int, int]]:
+        """Return for each part how many segments of each source must have arrived."""
+        requirements: list[dict[int, int]] = [{} for _ in self._groups]
+        for counts, group in zip(requirements, self._groups, strict=True):
+            for segment in list_missing_segments(self._segments[group]):
+                counts[segment.source_id] = max(counts.get(segment.source_id, 0), segment.position + 1)
+        return requirements
+
+    def encode_part(self, index: int) -> list[Buffer]:
+        segments = resolve_segments(self._segments[group := self._groups[index]])
+        self._decoded_sizes[index] = sum(segment.content.record.decoded_size for segment in segments)
+        if (decoded_size := sum(self._decoded_sizes.copy().values())) > MAX_DECODED_BYTES:
+            raise OutputError(f"the exact sums need {decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,}")
+        return [*(() if index else self._head), *encode_group(segments, group.start, self._checksum)]
 
 
-def _encode_checksum(content: list[Buffer]) -> bytes:
-    return compute_checksum(content).to_bytes(_CHECKSUM_BYTES, "little")
+def _divide_segments(segments: list[Segment], part_bytes: float) -> list[slice]:
+    offsets = list(itertools.accumulate((segment.estimate_size() for segment in segments), initial=0))
+    if offsets[-1] <= 2 * part_bytes:
+        return [slice(0, len(segments))]
+    starts = [0]
+    for position, offset in enumerate(offsets[:-1]):
+        if offset - offsets[starts[-1]] >= part_bytes:
+            starts.append(position)
+    return list(itertools.starmap(slice, itertools.pairwise([0, *starts, len(segments)])))
 
 
-def decode_partial(buffer: Buffer) -> PartialFields:
+@contextlib.contextmanager
+def _open_content(buffer: Buffer) -> Iterator[memoryview]:
     try:
-        return _decode_partial(memoryview(buffer).cast("B"))
+        yield memoryview(buffer).cast("B")
     except (msgspec.DecodeError, ValueError, TypeError, IndexError, RecursionError, struct.error) as error:
         raise ProtocolError(f"malformed partial: {error}") from error
     finally:
         release_pages(buffer)
 
 
-def _decode_partial(data: memoryview) -> PartialFields:
+def decode_first_part(buffer: Buffer, source_id: int) -> tuple[PartialFields, SegmentReader]:
+    """The segments that `buffer` lacks are `ArrivingSegment`s, until `decode_later_part` has supplied them."""
+    with _open_content(buffer) as data:
+        return _decode_first_part(data, source_id)
+
+
+def decode_later_part(segments: SegmentReader, buffer: Buffer) -> None:
+    with _open_content(buffer) as data:
+        segments.read_groups(SectionReader(data))
+
+
+def _decode_first_part(data: memoryview, source_id: int) -> tuple[PartialFields, SegmentReader]:
     magic, version, header_size, body_size = _PREFIX.unpack_from(data)
     check_format(magic == _MAGIC, "magic number")
-    parts = SectionReader(data[_PREFIX.size :])
+    parts, checksum = SectionReader(data[_PREFIX.size :]), 0
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version not in (1, 2, 3, 4):
+    if version not in (1, 2, 3, 4, 5):
         check_format_version("the partial", version, FORMAT_VERSION)
     if version != 1:
-        checksum = _encode_checksum([data[: len(data) - len(parts.remaining)]])
-        check_format(parts.read_section(_CHECKSUM_BYTES) == checksum, "checksum")
-    reader = _FieldReader()
+        checksum = compute_checksum([data[: len(data) - len(parts.remaining)]])
+        check_format(parts.read_section(_CHECKSUM_BYTES) == checksum.to_bytes(_CHECKSUM_BYTES, "little"), "checksum")
+    reader = _FieldReader(version, source_id)
     header = msgspec.msgpack.decode(header_data, type=_Header, dec_hook=reader.create_field)
     for size, limit in ((reader.output_size, MAX_OUTPUT_BYTES), (reader.decoded_size, MAX_DECODED_BYTES)):
         if size > limit:
             raise ProtocolError(f"the partial expands to {size:,} bytes; the limit is {limit:,} bytes")
-    check_format(len(body) == body_size == reader.body_size and len(parts.remaining) == reader.segments_size, "size")
+    check_format(len(body) == body_size == reader.body_size, "size")
     reader.read_body(SectionReader(body))
-    reader.read_segments(parts)
+    segments = SegmentReader(reader.segments, checksum, reader.decoded_size)
+    segments.read_segments(build_segment_table(reader.inline_records), parts)
+    segments.read_groups(parts)
     coverage = BitMap.deserialize(header.coverage)
     check_format(not coverage or coverage.max() < INDEX_LIMIT, "chunk index")
     check_format(all(0 <= index < INDEX_LIMIT and index in coverage for index in header.splits), "split chunk")
@@ -279,4 +317,4 @@ def _decode_partial(data: memoryview) -> PartialFields:
         check_format(header.root.get_size() <= MAX_OUTPUT_BYTES, f"output size, above {MAX_OUTPUT_BYTES:,} bytes")
     if header.moments_root is not None:
         header.moments_root.validate(-1)  # Its root has the tree of the outputs as an item.
-    return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived)
+    return PartialFields(coverage, header.root, header.splits, header.moments_root, header.derived), segments
