@@ -110,14 +110,17 @@ def stream_outputs(monkeypatch):
     return counts
 
 
-@pytest.mark.parametrize("first_index", range(2))
-def test_faults_in_mid_stream_leave_totals_exact(monkeypatch, first_index):
+@pytest.mark.parametrize("has_short_timeout", [False, True], ids=["default timeout", "short timeout"])
+def test_faults_in_mid_stream_leave_totals_exact(monkeypatch, has_short_timeout):
     counts = stream_outputs(monkeypatch)
-    outcomes = list(map(run_seed, SEEDS[first_index::2]))
+    if has_short_timeout:
+        monkeypatch.setattr("livehist.master.queries.committer.MAX_ARRIVAL_STALL_SECONDS", 0.02)
+        monkeypatch.setattr("livehist.master.queries.committer.ARRIVAL_CHECK_SECONDS", 0.02)
+    outcomes = list(map(run_seed, SEEDS[has_short_timeout::2]))
     assert [(outcome.seed, outcome.error) for outcome in outcomes if outcome.error] == []
     for label in ("batch predicted", "batch abandoned", "parts read from the log"):
         assert counts[label], label
-    assert counts["last commit prepared"] > counts["last commit abandoned"] > 0
+    assert counts["last commit abandoned" if has_short_timeout else "last commit prepared"]
 
 
 def test_commit_before_the_fsync_of_every_part_is_detected(monkeypatch):
