@@ -64,7 +64,8 @@ async def rescan_dataset(catalog: Catalog, entry: CatalogEntry) -> None:
         for start in range(0, len(selected_files), FILES_PER_SCAN):
             if not catalog.is_current(entry):
                 return
-            unreachable_roots, descriptions = await catalog.create_scan().describe_replicas(
+            (scan := catalog.create_scan()).owner = entry.info.owner
+            unreachable_roots, descriptions = await scan.describe_replicas(
                 selected_files[start : start + FILES_PER_SCAN], ScanDepth.BACKGROUND_CONTENT, url_cache
             )
             problems += unreachable_roots + list_read_problems(descriptions)

@@ -166,6 +166,7 @@ class ClusterScan:
         self._max_index_bytes = 0
         self._accepts_mirrors = False  # See `StorageRoot.has_only_replicas`.
         self.user = ""  # Empty for a background scan.
+        self.owner = ""  # Of the data set of a background scan, which uses that user's storage credential.
         self.described_count = 0
         self.total_count = 0
         self.unlisted_roots: set[str] = set()
@@ -222,6 +223,7 @@ class ClusterScan:
     ) -> list[str]:
         roots = ", ".join(sorted(self._forbidden_roots))
         suffix = f" (user {self.user!r} is not among the readers of {roots})" if roots else ""
+        suffix += "".join(f" (storage root {root}: {item.denial})" for root, item in listings.items() if item.denial)
         return [problem + suffix for problem in await run_gil_bound(list_unmatched_patterns, patterns, listings)]
 
     async def _hash_uncompared_files(
@@ -491,7 +493,7 @@ class ClusterScan:
         while True:
             problem = f"site {site} is unreachable"
             if (location := self._get_sites().get(site)) is not None:
-                message = replace(message, submaster_address=location.address, user=self.user)
+                message = replace(message, submaster_address=location.address, user=self.user or self.owner)
                 try:
                     return await call_with_probes(self._network, location.address, message, payload, _PROBE)
                 except UnavailableError as error:

@@ -59,6 +59,10 @@ class ScanTable:
             self._scan_id_by_key[key], self._running[scan_id] = scan_id, _Entry(request.user, scan, task)
         return self._scan_id_by_key[key]
 
+    def list_users(self) -> set[str]:
+        """Return those who have a scan in progress."""
+        return {entry.scan.user for entry in self._running.values()}
+
     def _finish_scan(self, key: tuple[str | None, str]) -> None:
         scan_id = self._scan_id_by_key.pop(key)
         entry = self._running.pop(scan_id)

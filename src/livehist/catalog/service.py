@@ -58,6 +58,11 @@ class CatalogService:
         """Cancel the scans in progress. Their clients repeat them with the next leader."""
         self._scans.close()
 
+    def list_scanning_users(self) -> set[str]:
+        """Return those who have a scan in progress, or files that await a background scan."""
+        infos = (entry.info for entry in self._catalog.list_entries())
+        return self._scans.list_users() | {info.owner for info in infos if info.unhashed_file_count}
+
     async def handle_request(self, request: Request) -> Reply:
         user = str(request.user)
         match request.message:

@@ -86,6 +86,9 @@ def write_configuration(
     revoked_names: Annotated[
         list[str] | None, Option("--revoke", metavar="NODE", help="Revoke a node's earlier certificates. Repeatable.")
     ] = None,
+    only_names: Annotated[
+        list[str] | None, Option("--only", metavar="NODE", help="Leave all other nodes' files as they are. Repeatable.")
+    ] = None,
 ) -> None:
     """Write each node's configuration, certificates and systemd unit, and the administrator's client.toml."""
     from livehist.deploy.config import read_toml
@@ -94,7 +97,9 @@ def write_configuration(
 
     try:
         topology = read_toml(topology_path, Topology)
-        configs = initialize_cluster(topology, output_directory, topology_path.parent, revoked_names or ())
+        configs = initialize_cluster(
+            topology, output_directory, topology_path.parent, revoked_names or (), only_names or ()
+        )
     except OSError as error:
         raise InvalidRequestError(f"cannot write to {output_directory}: {error}") from error
     print_table(["Node", "Site", "Address"], [(config.name, config.site, config.address) for config in configs])

@@ -30,7 +30,8 @@ from livehist.catalog.file_lists import (
 from livehist.catalog.friends import add_friend_patterns
 from livehist.catalog.manifests import MAX_REPORTED_PROBLEMS, truncate_problems
 from livehist.catalog.selections import UNSELECTED_KEY, parse_entries, parse_friend_names
-from livehist.client.connection import PROBE_INTERVAL, LeaderConnection
+from livehist.client.connection import PROBE_INTERVAL
+from livehist.client.credentials import ForwardingConnection
 from livehist.client.downloads import download_files
 from livehist.client.plans import PlanCache
 from livehist.client.query import Query, check_string
@@ -117,7 +118,7 @@ class Client:
         self.url = settings.url
         self.has_temporary_cluster = False  # The cluster and its queries end with this process.
         self._close_callbacks = contextlib.ExitStack()
-        self._connection = LeaderConnection(settings, reconnect_timeout)
+        self._connection = ForwardingConnection(settings, reconnect_timeout)
         self._plans = PlanCache(self._connection)
         try:
             self._connection.open()

@@ -22,15 +22,17 @@ from livehist.deploy.config import (
     WorkerConfig,
 )
 from livehist.deploy.metadata_store import open_metadata_store
-from livehist.deploy.root_readers import check_readers, list_declared_readers
+from livehist.deploy.root_readers import check_readers, list_declared_readers, restrict_credentials
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.events.cache.column_cache import ColumnCache
+from livehist.file_service.credential_cache import CredentialCache
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.index_mirror import IndexMirror
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
+from livehist.file_service.user_processes import UserProcesses
 from livehist.master.server import MasterServer
 from livehist.master.settings import LeaderSettings
 from livehist.merging.store import ResultStore
@@ -75,6 +77,7 @@ async def assemble_node(
         return await _assemble_master(config, network, resources, results)
     assert isinstance(config, SiteNodeConfig)
     check_readers(config.storage_roots)
+    restrict_credentials(config.storage_roots)
     if isinstance(config, SubmasterConfig):
         return _assemble_submaster(config, network, resources, results)
     assert isinstance(config, WorkerConfig)
@@ -125,11 +128,12 @@ def _assemble_submaster(
 ) -> Assembly:
     store = _open_derived_store(config)
     watchdog, store_watchdog = _create_watchdogs(config)
-    file_service = _create_file_service(config, store.root, resources)
+    credentials = CredentialCache(network, lambda: server.get_parent_address())
+    file_service, user_processes = _create_file_service(config, store.root, resources, credentials)
     for path in filter(None, (root.index_directory for root in config.storage_roots)):
         with suppress(OSError):  # Pool workers use it only if it exists.
             os.makedirs(path, exist_ok=True)
-    server = SubmasterServer(
+    server: SubmasterServer = SubmasterServer(
         site=config.site,
         address=config.address,
         master_addresses=config.master_addresses,
@@ -142,7 +146,7 @@ def _assemble_submaster(
         is_disk_hung=watchdog.is_hung,
         results=results,
     )
-    return Assembly(server, [server.run, watchdog.run, store_watchdog.run])
+    return Assembly(server, [server.run, watchdog.run, store_watchdog.run, user_processes.run])
 
 
 async def _assemble_worker(config: WorkerConfig, network: Network, resources: AsyncExitStack) -> Assembly:
@@ -154,7 +158,8 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     store = _open_derived_store(config)
     environment_directory = Path(config.state_directory, "environments")
     environment_directory.mkdir(exist_ok=True)  # Only an existing directory can be hidden from executors.
-    file_service = _create_file_service(config, store.root, resources, column_cache)
+    credentials = CredentialCache(network, lambda: server.get_parent_address())
+    file_service, user_processes = _create_file_service(config, store.root, resources, credentials, column_cache)
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
     pool_name = config.pool if isinstance(config, PoolWorkerConfig) else ""
     replicator = Replicator(config.address, network, root_directory)
@@ -183,6 +188,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
                 environment_directory, config.package_index, config.environment_cache_bytes
             ),
             request_index=file_service.index_requests.request_index,
+            user_processes=user_processes,
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
             template_hash_secret=b"" if forbids_ptrace else bytes.fromhex(config.template_hash_secret),
@@ -231,7 +237,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     drain = functools.partial(
         leave_cluster, config.name, server, None if pool_name else store, network, config.drain_timeout
     )
-    return Assembly(server, [server.run, watchdog.run, store_watchdog.run], drain)
+    return Assembly(server, [server.run, watchdog.run, store_watchdog.run, user_processes.run], drain)
 
 
 def _create_index_mirror(config: WorkerConfig, network: Network, directory: RootDirectory) -> IndexMirror | None:
@@ -271,18 +277,23 @@ def _create_file_service(
     config: SiteNodeConfig,
     derived_root: StorageRoot,
     resources: AsyncExitStack,
+    credentials: CredentialCache,
     column_cache: ColumnCache | None = None,
-) -> FileService:
+) -> tuple[FileService, UserProcesses]:
     hidden_paths = [*_list_hidden_paths(config), config.state_directory]
+    slot_count = config.slot_count if isinstance(config, WorkerConfig) else config.scan_process_count
+    user_processes = UserProcesses(config.storage_roots, credentials, slot_count or _count_cores(), hidden_paths)
+    resources.callback(user_processes.close)
     file_service = FileService(
         [*config.storage_roots, derived_root],
         config.scan_process_count or _count_cores(),
         hidden_paths,
         _select_url_policy(config),
         column_cache,
+        user_processes,
     )
     resources.callback(file_service.close)
-    return file_service
+    return file_service, user_processes
 
 
 def _list_hidden_paths(config: SiteNodeConfig) -> list[str]:

@@ -30,6 +30,7 @@ from livehist.deploy.garbage_collection import collect_periodically, configure_c
 from livehist.deploy.result_memory import configure_results
 from livehist.errors import LivehistError
 from livehist.membership.join import Membership
+from livehist.membership.revocations import RevocationRelay
 from livehist.membership.trust import PoolGate
 from livehist.merging.processes import MergeForkServer
 from livehist.merging.store import ResultStore
@@ -102,16 +103,20 @@ async def _serve_node(config: NodeConfig, merge_server: MergeForkServer | None, 
         configure_collector()
         resources.push_async_callback(network.close)
         address = membership.listening_socket if membership else config.get_listen_address()
+        ca_pem = membership.authority if membership else Path(config.tls.ca_file).read_text() if config.tls else ""
+        relay = RevocationRelay(assembly.handler, network, credentials, ca_pem, Path(config.state_directory))
         if isinstance(config, SiteNodeConfig):
-            gate = PoolGate(assembly.handler, network, credentials, _describe_site(config))
+            gate = PoolGate(relay, network, credentials, _describe_site(config))
             await network.listen(address, gate, gate)
         else:
-            await network.listen(address, assembly.handler)
+            await network.listen(address, relay)
         endpoint = split_worker_address(config.get_listen_address())[1]
         state = f"listens on {endpoint}" if endpoint else "accepts no connection, so it uses outbound ones"
         logger.info("%s of site %s %s", config.role, config.site, state)
         services = [service() for service in assembly.services]
         shutdown.drain = assembly.drain
+        if isinstance(config, MasterConfig | SubmasterConfig):
+            services.append(relay.send_to_masters([item for item in config.master_addresses if item != config.address]))
         if isinstance(config, WorkerConfig) and isinstance(assembly.handler, WorkerServer):
             services += _list_worker_services(config, assembly.handler, network, membership, shutdown.start_drain)
         await run_all([*services, trim_heap_periodically(), collect_periodically(), _monitor_node_certificates(config)])

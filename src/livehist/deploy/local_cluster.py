@@ -56,6 +56,7 @@ class LocalCluster:
         tls: Whether connections use TLS, as between machines. Clients then need `ca_file`.
         readers: For each site whose root is a URL, the users who may read it with this process's storage credentials.
             The default is "all": every user for whom this cluster's administrator creates a client or a token.
+        user_credential_sites: The sites whose URL is instead read with each user's own token or proxy.
     """
 
     def __init__(
@@ -73,12 +74,14 @@ class LocalCluster:
         node_settings: Mapping[str, Mapping[str, Any]] | None = None,
         tls: bool = False,
         readers: Mapping[str, Readers | list[str] | None] | None = None,
+        user_credential_sites: Collection[str] = (),
     ) -> None:
         _check_arguments(sites, slots_per_worker, master_count, node_settings or {})
         _check_link(wan_rtt_ms=wan_rtt_ms, wan_mbit_s=wan_mbit_s)
         self._location_by_site = {site: _resolve_root(location) for site, location in sites.items()}
         self._readers_by_site = _convert_readers(readers or {})
-        self._check_sites(self._readers_by_site)
+        self._user_credential_sites = set(user_credential_sites)
+        self._check_sites([*self._readers_by_site, *self._user_credential_sites])
         workers = self._list_workers(workers_per_site, worker_roots or {})
         if wan_rtt_ms is None:
             wan_rtt_ms = DEFAULT_WAN_RTT_MS if len(sites) > 1 else 0
@@ -221,6 +224,7 @@ class LocalCluster:
             self._wan,
             tls,
             self._readers_by_site,
+            self._user_credential_sites,
         )
 
     def _start_nodes(self, master_count: int, workers: Sequence[tuple[str, str | None]]) -> None:

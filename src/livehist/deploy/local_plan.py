@@ -1,6 +1,6 @@
 """The node configurations of a `LocalCluster`: names, reserved ports, directories and routes between sites."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -43,7 +43,9 @@ class LocalPlanner:
         wan: ServiceProcess,
         uses_tls: bool,
         readers_by_site: Mapping[str, Readers | None],
+        user_credential_sites: Collection[str],
     ) -> None:
+        self._user_credential_sites = user_credential_sites
         self._readers_by_site = readers_by_site
         self._location_by_site = location_by_site
         self._state_directory = state_directory
@@ -173,7 +175,10 @@ class LocalPlanner:
                 location,
                 get_index_directory(self._state_directory, name),
                 has_only_replicas="inferred" if is_http_url(location.lower()) else False,
-                readers=self._readers_by_site.get(name, ALL_USERS if is_url(location) else None),
+                readers=self._readers_by_site.get(
+                    name, ALL_USERS if is_url(location) and name not in self._user_credential_sites else None
+                ),
+                credentials="user" if name in self._user_credential_sites else "service",
             )
             for name, location in location_by_name.items()
             if location is not None

@@ -43,14 +43,18 @@ WantedBy=multi-user.target
 
 
 def initialize_cluster(
-    topology: Topology, output_directory: Path, base_directory: Path = Path(), revoked_names: Collection[str] = ()
+    topology: Topology,
+    output_directory: Path,
+    base_directory: Path = Path(),
+    revoked_names: Collection[str] = (),
+    only_names: Collection[str] = (),
 ) -> list[NodeConfig]:
     """Write client.toml and nodes/NAME/, with node.toml, certificates and a systemd unit, for every node.
 
     A node's directory is self-contained and can be moved. Relative paths in `topology` are relative to
     `base_directory`. A repeated call keeps the authorities, the admin token, the masters, the nodes' names and the
     edits of node.toml. It revokes the certificates of the nodes that `topology` no longer has on their hosts, and the
-    previous ones of `revoked_names`.
+    previous ones of `revoked_names`. With `only_names`, it writes and returns only those nodes.
     """
     try:
         topology = msgspec.convert(msgspec.to_builtins(topology), Topology)
@@ -77,9 +81,14 @@ def initialize_cluster(
         for item in generated_configs
     ]
     configs = _hide_edited_paths(configs, generated_configs)
-    _revoke_nodes(directory, previous_configs, generated_configs, revoked_names)
-    obsolete_paths = {*directory.list_config_paths(), *directory.list_generated_paths()}
-    for config, generated in zip(configs, generated_configs, strict=True):
+    if unknown_names := sorted(set(only_names) - {config.name for config in generated_configs}):
+        raise InvalidRequestError(f"the topology has no node {unknown_names[0]!r}")
+    _revoke_nodes(directory, previous_configs, generated_configs, revoked_names, only_names)
+    obsolete_paths = set() if only_names else {*directory.list_config_paths(), *directory.list_generated_paths()}
+    selected = [
+        pair for pair in zip(configs, generated_configs, strict=True) if not only_names or pair[1].name in only_names
+    ]
+    for config, generated in selected:
         config_path = directory.write_node(config, generated.name)
         generated_path = directory.write_generated_config(generated)
         unit = _build_systemd_unit(topology, generated)  # Root must not prepare the parents of an edited directory.
@@ -88,7 +97,7 @@ def initialize_cluster(
     for config_path in obsolete_paths:
         config_path.rename(config_path.with_suffix(".removed"))
     directory.write_client_settings(next(config for config in configs if isinstance(config, MasterConfig)))
-    return configs
+    return [config for config, _ in selected]
 
 
 def _find_current_or_removed(path: Path) -> Path | None:
@@ -166,6 +175,7 @@ def _revoke_nodes(
     previous_configs: list[NodeConfig],
     configs: list[NodeConfig],
     revoked_names: Collection[str],
+    only_names: Collection[str],
 ) -> None:
     certified_names, role_by_name = directory.list_certified_nodes(), {config.name: config.role for config in configs}
     for name in revoked_names:
@@ -177,7 +187,10 @@ def _revoke_nodes(
                 f"delete {directory.path / 'secrets'} to replace every credential"
             )
     old, new = ({(c.name, split_address(c.address)[0]) for c in items} for items in (previous_configs, configs))
-    for name in certified_names.difference(role_by_name).union(revoked_names, (name for name, _ in old - new)):
+    if unwritten_names := sorted(role_by_name.keys() & set(revoked_names) - set(only_names or revoked_names)):
+        raise InvalidRequestError(f"{unwritten_names[0]} needs a new certificate, so name it with --only too")
+    moved_names = {name for name, _ in old - new if not only_names or name in only_names or name not in role_by_name}
+    for name in certified_names.difference(role_by_name).union(revoked_names, moved_names):
         directory.revoke_node(name)
 
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from livehist.deploy.config import NodeConfig, SiteNodeConfig, decode_config
 from livehist.deploy.config_directory import ConfigDirectory
 from livehist.errors import InvalidRequestError
-from livehist.model.files import ALL_USERS, Readers, StorageRoot, is_url
+from livehist.events.backends.credentials import ignore_own_credentials
+from livehist.model.files import ALL_USERS, USER_CREDENTIALS, AccessRule, Readers, StorageRoot, is_url
 from livehist.model.urls import strip_credentials
 from livehist.system.access_rules import find_storage_credential
 
@@ -21,21 +22,28 @@ def find_root_credential(location: str) -> str | None:
 
 
 def check_readers(roots: Iterable[StorageRoot]) -> None:
-    for root in roots:
-        if root.readers is None and (credential := find_root_credential(root.location)):
+    for root in (root for root in roots if root.access_rule is None):
+        if credential := find_root_credential(root.location):
             raise InvalidRequestError(
                 f"storage root {root.name!r} would be read with {credential}, so it must say which users may read "
-                'it: give it readers = ["USER", ...] or readers = "all"'
+                'it: give it readers = ["USER", ...] or readers = "all", or use credentials = "user"'
             )
 
 
-def list_declared_readers(roots: Iterable[StorageRoot]) -> dict[str, Readers]:
-    return {root.name: root.readers for root in roots if root.readers is not None}
+def restrict_credentials(roots: Iterable[StorageRoot]) -> None:
+    """Only a node whose URL roots all say who may read them presents its credential, even if that appears later."""
+    rules = {root.access_rule for root in roots if is_url(root.location)}
+    if None in rules or rules == {USER_CREDENTIALS}:
+        ignore_own_credentials()
+
+
+def list_declared_readers(roots: Iterable[StorageRoot]) -> dict[str, AccessRule]:
+    return {root.name: rule for root in roots if (rule := root.access_rule) is not None}
 
 
 def inherit_readers(root: StorageRoot, previous_configs: Iterable[NodeConfig]) -> StorageRoot:
     """A `root` without `readers` keeps those that it had under the same name and location."""
-    if root.readers is not None or not is_url(root.location):
+    if root.access_rule is not None or not is_url(root.location):
         return root
     configs = (config for config in previous_configs if isinstance(config, SiteNodeConfig))
     roots = (item for config in configs for item in config.storage_roots)

@@ -39,6 +39,7 @@ from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0
+COLLECTION_THRESHOLD = 100_000  # A read has several objects per range, and none of them is in a cycle.
 CONFINEMENT_VARIABLE = "LIVEHIST_READER_CONFINEMENT"  # A `Confinement`, in JSON.
 
 
@@ -136,7 +137,7 @@ def _serve_call(channel_descriptor: int, *buffer_descriptors: int) -> None:
                 os.close(descriptor)
 
 
-def _serve_daemon(connection: socket.socket) -> None:
+def serve_daemon(connection: socket.socket) -> None:
     while True:
         if not select.select([connection], [], [], MAX_OPEN_SECONDS)[0]:
             with _sources_condition:
@@ -151,18 +152,18 @@ def _serve_confined(mechanisms: list[str], connection: socket.socket) -> None:
     parent_pid, confinement = os.getppid(), Confinement(*json.loads(os.environ[CONFINEMENT_VARIABLE]))
     isolation.isolate_process(mechanisms, confinement.build_rules())
     set_parent_death_signal(signal.SIGKILL, parent_pid)  # A change of credentials clears it.
-    _serve_daemon(connection)
+    serve_daemon(connection)
 
 
 def main() -> None:
-    serve_connection: Callable[[socket.socket], None] = _serve_daemon
+    serve_connection: Callable[[socket.socket], None] = serve_daemon
     if CONFINEMENT_VARIABLE in os.environ:
         serve_connection = functools.partial(_serve_confined, isolation.list_available_mechanisms())
     os.nice(NICE_INCREMENT)
     with suppress(LivehistError):  # XRootD is imported after the fork, since its client starts threads.
         get_backend("https://")
     gc.freeze()
-    gc.set_threshold(100_000)  # A read has several objects per range, and none of them is in a cycle.
+    gc.set_threshold(COLLECTION_THRESHOLD)
     ForkServer(socket.socket(fileno=sys.stdin.fileno()), serve_connection, lambda _: b"").serve_requests()
 
 

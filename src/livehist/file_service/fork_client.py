@@ -6,9 +6,18 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable, Mapping
+from typing import Protocol
 
 # Otherwise the buffers of each read, and the LZMA dictionary of each basket, are mapped and faulted in anew.
 _ALLOCATOR_VARIABLES = {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_MAX_": "0", "MALLOC_TRIM_THRESHOLD_": str(128 << 20)}
+
+
+class Forker(Protocol):
+    def start_server(self) -> object: ...
+
+    def fork_child(self) -> tuple[socket.socket, subprocess.Popen[bytes]]: ...
+
+    def stop_server(self) -> None: ...
 
 
 class ForkClient:

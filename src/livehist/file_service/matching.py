@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import get_backend
+from livehist.events.backends.interface import AccessDeniedError, get_backend
 from livehist.events.listing import expand_url, list_files
-from livehist.events.wildcards import resolve_parent_directories, translate_brackets
+from livehist.events.wildcards import remove_escapes, resolve_parent_directories, translate_brackets, unescape_wildcards
 from livehist.file_service.patterns import has_wildcard_above, is_absolute, make_relative
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Listing
 from livehist.model.derived import STORE_VERSION_FILE, is_derived_root
@@ -66,12 +66,29 @@ def match_patterns(root: StorageRoot | None, patterns: list[str]) -> Listing:
         names = list_files(location, pattern, root.data_server_count, empty_directories.add)
         return [name for name in names if not is_private(os.path.dirname(name))]
 
+    def list_permitted_names(pattern: str, is_named_replica: bool) -> list[str]:
+        """A user need not have access to every replica. A glob that is denied might have further matches."""
+        try:
+            return list_names(pattern)
+        except AccessDeniedError as error:
+            if not root.has_user_credentials:
+                raise
+            if glob.has_magic(remove_escapes(pattern)):
+                remedy = (
+                    "" if is_named_replica else "; an absolute path or a URL would search only its own storage root"
+                )
+                raise ReadError(f"{error}{remedy}") from error
+            if is_named_replica:
+                return [unescape_wildcards(pattern)]  # Opening it reports the denial.
+            listing.denial = str(error)
+            return []
+
     def match_pattern(pattern: str) -> tuple[list[str], list[str]]:
         """Return the logical names, and the items for `Listing.outside_matches`."""
         if not is_absolute(pattern):
-            return list_names(pattern), []
+            return list_permitted_names(pattern, False), []
         pattern, prefix = align_spellings(pattern)
-        names = [name for item in make_relative(pattern, prefix) for name in list_names(item)]
+        names = [name for item in make_relative(pattern, prefix) for name in list_permitted_names(item, True)]
         if not names or not has_wildcard_above(pattern, prefix):
             return names, []
         if not is_local:  # The node's credentials are only for its storage root.

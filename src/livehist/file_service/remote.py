@@ -8,6 +8,7 @@ from livehist.errors import LivehistError, ReadError
 from livehist.events.index.block_ranges import BlockRange, unpack_buffers
 from livehist.model.catalog_messages import ProbeFileService, ReadBlocks, ReadIndex, ReadRanges
 from livehist.model.codec import Buffer, encode
+from livehist.model.credentials import Requester
 from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
@@ -19,6 +20,8 @@ SCAN_STEP_TIMEOUT = 3600.0
 PROBE_INTERVAL = 1.0
 PROBE_TIMEOUT = 10.0
 DERIVED_PROBE_TIMEOUT = 3.0  # A derived file has a second copy in its site, so the failover is cheap.
+
+_NO_REQUESTER = Requester()
 
 
 async def _request_read(
@@ -37,22 +40,39 @@ async def _request_read(
 
 
 async def read_remote_ranges(
-    network: Network, address: str, root: str, file: FileRecord, ranges: Sequence[tuple[int, int]]
+    network: Network,
+    address: str,
+    root: str,
+    file: FileRecord,
+    ranges: Sequence[tuple[int, int]],
+    requester: Requester = _NO_REQUESTER,
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return await _request_read(network, address, ReadRanges(root, file), encode(ranges))
+    return await _request_read(network, address, ReadRanges(root, file, requester), encode(ranges))
 
 
 async def read_remote_blocks(
-    network: Network, address: str, root: str, file: FileRecord, block_ranges: list[BlockRange]
+    network: Network,
+    address: str,
+    root: str,
+    file: FileRecord,
+    block_ranges: list[BlockRange],
+    requester: Requester = _NO_REQUESTER,
 ) -> list[Buffer]:
-    return unpack_buffers(await _request_read(network, address, ReadBlocks(root, file), encode(block_ranges)))
+    return unpack_buffers(
+        await _request_read(network, address, ReadBlocks(root, file, requester), encode(block_ranges))
+    )
 
 
 async def read_remote_index(
-    network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
+    network: Network,
+    address: str,
+    root: str,
+    file: FileRecord,
+    prediction: ColumnPrediction,
+    requester: Requester = _NO_REQUESTER,
 ) -> list[Buffer]:
-    return unpack_buffers(await _request_read(network, address, ReadIndex(root, file, prediction), b""))
+    return unpack_buffers(await _request_read(network, address, ReadIndex(root, file, prediction, requester), b""))
 
 
 async def call_with_probes(

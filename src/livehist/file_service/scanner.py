@@ -107,7 +107,7 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         return TaskResult(error=str(error), is_internal_error=isinstance(error, InternalReadError))
 
 
-def _serve_tasks(connection: socket.socket) -> None:
+def serve_tasks(connection: socket.socket) -> None:
     decoder = msgspec.json.Decoder(ListTask | DescribeTask)
     for line in connection.makefile("rb"):
         connection.sendall(encode_line(run_task(decoder.decode(line))))
@@ -122,4 +122,4 @@ def run_fork_server(serve_connection: Callable[[socket.socket], None]) -> None:
 
 
 if __name__ == "__main__":
-    run_fork_server(_serve_tasks)
+    run_fork_server(serve_tasks)

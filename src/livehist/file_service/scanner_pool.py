@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from livehist.file_service.fork_client import ForkClient
+from livehist.file_service.fork_client import ForkClient, Forker
 from livehist.model.catalog_messages import MAX_CONCURRENT_URL_SCANS, Listing, ScanDepth
 from livehist.model.files import FileRecord, StorageRoot, is_url
 from livehist.system.channel import poll_socket
@@ -85,11 +85,12 @@ class _Scanner(NamedTuple):
 class ScannerPool:
     """Runs each task in a process, within the limits of `ScannerSlots`. A crash or timeout fails only its own task."""
 
-    def __init__(self, process_count: int) -> None:
-        self._slots = ScannerSlots(process_count)
+    def __init__(self, process_count: int | ScannerSlots, fork_client: Forker | None = None) -> None:
+        """Pools that get the same `ScannerSlots` share their limits."""
+        self._slots = ScannerSlots(process_count) if isinstance(process_count, int) else process_count
         self._scanners: set[_Scanner] = set()
         self._idle_timers: dict[_Scanner, asyncio.TimerHandle] = {}
-        self._fork_client = ForkClient("livehist.file_service.scanner")
+        self._fork_client = fork_client or ForkClient("livehist.file_service.scanner")
 
     def start(self) -> None:
         """Let the fork server import its libraries in the background. Otherwise the first task waits for that."""

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import hashlib
 import math
+import secrets
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -24,6 +25,8 @@ from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
+from livehist.file_service.user_processes import UserProcesses, UserSession
+from livehist.file_service.user_reads import serve_user_read
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     MAX_CONCURRENT_URL_SCANS,
@@ -41,6 +44,7 @@ from livehist.model.catalog_messages import (
     ScanDepth,
 )
 from livehist.model.codec import Buffer, decode, encode
+from livehist.model.credentials import CurrentCredential, GetCredential, Requester
 from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
@@ -50,6 +54,7 @@ from livehist.transport.interface import Reply, Request
 
 URLS_PER_PROCESS = 64
 FILES_PER_PROCESS = 16
+MAX_CONCURRENT_USER_READS = 16
 MAX_LOADED_INDEX_BYTES = 128 << 20
 
 _NO_INDEX = b"".join(pack_buffers([b""]))
@@ -75,7 +80,10 @@ class FileService:
         hidden_paths: Sequence[str] = (),
         url_policy: UrlPolicy = UrlPolicy.REQUIRE_ISOLATION,
         column_cache: ColumnCache | None = None,
+        user_processes: UserProcesses | None = None,
     ) -> None:
+        self._user_processes = user_processes
+        self._user_read_permits = asyncio.Semaphore(MAX_CONCURRENT_USER_READS)
         self._column_cache = column_cache or ColumnCache(slot_count=0)
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
@@ -83,7 +91,8 @@ class FileService:
         self._scanners = ScannerPool(process_count)
         self.index_requests = IndexRequests(self._scanners)
         for root in storage_roots:
-            allow_bearer_token(root.location)
+            if not root.has_user_credentials:
+                allow_bearer_token(root.location)
         root_paths = [path for root in storage_roots for path in root.list_local_paths()]
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
         self._read_queues = {name: ReadQueue() for name in self._roots}
@@ -106,6 +115,13 @@ class FileService:
             case DescribeFiles(root, depth, user):
                 files = decode(request.payload, list[FileRequest])
                 return Reply(payload=[encode(await self._describe_files(root, files, depth, user))])
+            case GetCredential(requester) if self._user_processes is not None:
+                return Reply(CurrentCredential(await self._user_processes.credentials.get_credential(requester)))
+            case ReadRanges() | ReadBlocks() | ReadIndex() as read if self._get_root(read.root).has_user_credentials:
+                session, user_root = UserSession.open(self._user_processes, read.requester), self._roots[read.root]
+                async with self._user_read_permits:
+                    parts = await serve_user_read(session, self.index_requests, user_root, read, request.payload)
+                return Reply(payload=parts, is_urgent=True)
             case ReadRanges(root, file):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
@@ -137,13 +153,18 @@ class FileService:
             return None
         return self._get_root(root_name)
 
+    def _select_scanners(self, root: StorageRoot | None, user: str) -> ScannerPool | UserSession:
+        if root is None or not root.has_user_credentials:
+            return self._scanners
+        return UserSession.open(self._user_processes, Requester(user, secrets.token_hex(8)))
+
     def _count_scanners(self, root: StorageRoot | None) -> int:
         return max(self._process_count, MAX_CONCURRENT_URL_SCANS if root and is_url(root.location) else 1)
 
     async def _list_files(self, root_name: str, patterns: list[str], user: str) -> Listing:
         task = ListTask(self._get_scan_root(root_name, patterns), patterns)
         if task.root is not None:
-            result = await self._scanners.run_task(task)
+            result = await self._select_scanners(task.root, user).run_task(task)
         elif any(map(has_wildcards, patterns)):
             (result,) = await self._url_scanner.run_tasks([task], user)
         else:
@@ -162,7 +183,7 @@ class FileService:
         origin = f" in storage root {root_name}" if root else ""
         descriptions = Descriptions()
         tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
-        remaining_tasks = iter(tasks)
+        remaining_tasks, scanners = iter(tasks), self._select_scanners(root, user)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
             if result.file is None:
@@ -182,7 +203,7 @@ class FileService:
         # A request queues only one task per process, so that concurrent registrations alternate.
         async def describe_remaining_files() -> None:
             for task in remaining_tasks:
-                add_result(task, await self._scanners.run_task(task))
+                add_result(task, await scanners.run_task(task))
 
         async def describe_urls(shard: list[DescribeTask]) -> None:
             for task, result in zip(shard, await self._url_scanner.run_tasks(shard, user), strict=True):

@@ -1,5 +1,6 @@
 """Gives a query's owner what one of its executors gets: the code, a chunk and the bytes of that chunk's files."""
 
+import secrets
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from livehist.master.queries.table import QueryTable
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import ChunkSpec, GetChunkSpec, ReadChunkFile
 from livehist.model.codec import encode
+from livehist.model.credentials import Requester
 from livehist.model.queries import Job
 from livehist.transport.interface import Network, Reply
 
@@ -35,7 +37,9 @@ class ChunkAccess:
         if (chunk := plan.find_chunk(request.chunk_index)) is None:
             raise InvalidRequestError(f"query {query.id} has no chunk with index {request.chunk_index}")
         return await (
-            self._describe_chunk(query, chunk) if isinstance(request, GetChunkSpec) else self._read_file(chunk, request)
+            self._describe_chunk(query, chunk)
+            if isinstance(request, GetChunkSpec)
+            else self._read_file(chunk, request, user)
         )
 
     async def _describe_chunk(self, query: StoredQuery, chunk: Chunk) -> Reply:
@@ -44,7 +48,8 @@ class ChunkAccess:
         job = Job(query.id, query.id, query.user, code, query.state.info.options, metadata)
         return Reply(ChunkSpec(job, replace(chunk, file=chunk.file.remove_credentials())), [encode(artifacts)])
 
-    async def _read_file(self, chunk: Chunk, request: ReadChunkFile) -> Reply:
+    async def _read_file(self, chunk: Chunk, request: ReadChunkFile, user: str) -> Reply:
+        requester = Requester(user, secrets.token_hex(8))
         files = list_with_friends([chunk.file])
         if request.file_index >= len(files):
             raise InvalidRequestError(f"{chunk.file.name} has only {len(files) - 1} friend files")
@@ -53,7 +58,9 @@ class ChunkAccess:
         for root, site in ((root, site) for root in file.replicas for site in list(self._sites.values())):
             for address in site.capacity.servers_by_root.get(root, [])[:MAX_SERVERS_PER_ROOT]:
                 try:
-                    return Reply(payload=[await read_remote_ranges(self._network, address, root, file, ranges)])
+                    return Reply(
+                        payload=[await read_remote_ranges(self._network, address, root, file, ranges, requester)]
+                    )
                 except ReadError as read_error:
                     error = read_error
         raise error

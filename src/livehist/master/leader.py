@@ -20,6 +20,7 @@ from livehist.control.ticker import call_periodically
 from livehist.errors import InvalidRequestError, UnavailableError
 from livehist.master.chunk_access import ChunkAccess
 from livehist.master.client_service import ClientService
+from livehist.master.credentials import CredentialTable
 from livehist.master.dataset_checks import DatasetChecks
 from livehist.master.derived import manager
 from livehist.master.derived.downloads import DownloadService
@@ -51,6 +52,7 @@ from livehist.merging.transfer import Arrival, PartialReceiver
 from livehist.model.client_messages import DrainProgress, Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, Report
+from livehist.model.credentials import CurrentCredential, ForwardCredential, GetCredential
 from livehist.model.derived_messages import HandOverFiles, LocateRoots, RootServers
 from livehist.model.job_events import JobEvents
 from livehist.model.message import Message
@@ -94,7 +96,9 @@ class Leader:
         plans: PlanCache,
         network: Network,
         results: ResultStore,
+        credentials: CredentialTable,
     ) -> None:
+        self._credentials = credentials
         self._requests = RequestLog(store)
         self.tasks = TaskSet()
         self.tokens = TokenTable(store, settings.admin_token)
@@ -134,7 +138,14 @@ class Leader:
         )
         self._access = RootAccess(store, self.catalog.get_manifest)
         self._checks = DatasetChecks(
-            self._access, self._machine.children, self.catalog, self._table, self._runner, self._derived
+            self._access,
+            self._machine.children,
+            self.catalog,
+            self._table,
+            self._runner,
+            self._derived,
+            credentials,
+            self.catalog_service.list_scanning_users,
         )
         self._clients = ClientService(
             settings,
@@ -188,6 +199,7 @@ class Leader:
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._workers.run())
         self.tasks.spawn(self._checks.run())
+        self.tasks.spawn(self._checks.maintain_credentials())
         self.tasks.spawn(self._term_log.run())
         self.tasks.spawn(self._archive_and_expire_queries())
         self.tasks.spawn(self._maintain_blobs())
@@ -229,6 +241,8 @@ class Leader:
             await self._check_foreign_sites(request.message)
             await self._store.confirm_leadership()
             return Reply(await self._pool_service.answer_request(request.message, request.user))
+        if request.user is not None and isinstance(request.message, ForwardCredential):
+            return Reply(self._checks.receive_credential(request.message, request.user))
         if request.user is not None:
             await self._check_foreign_sites(request.message)
             if isinstance(request.message, VerifyDataset):
@@ -246,8 +260,10 @@ class Leader:
             case LocateRoots(excluded_roots, writer_root) if writer_root:
                 return Reply(RootServers(self._derived.locate_remote_stores(writer_root, set(excluded_roots))))
             case LocateSubmaster(name):
-                site = self._machine.children.get(name)
-                return Reply(SubmasterAddress(site.report.address if site else None))
+                addresses = {key: site.report.address for key, site in self._machine.children.items()}
+                return Reply(SubmasterAddress(addresses.pop(name, None), list(addresses.values())))
+            case GetCredential(requester):
+                return Reply(CurrentCredential(self._credentials.get_credential(requester.user)))
             case HandOverFiles(name):
                 return Reply(DrainProgress(await self._workers.hand_over_files(name)))
             case LocateRoots(roots):

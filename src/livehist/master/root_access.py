@@ -1,5 +1,6 @@
-"""Which users may read the storage roots that nodes open with their own credentials."""
+"""Which users may read the storage roots that nodes open with their own credentials, and which roots need a user's."""
 
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from cachetools import LRUCache
@@ -9,24 +10,30 @@ from livehist.catalog.friends import list_with_friends
 from livehist.catalog.names import ADMIN_USER
 from livehist.errors import AuthenticationError
 from livehist.model.codec import check_format_version, decode, encode
-from livehist.model.files import ALL_USERS, DatasetInfo, Manifest, Readers
+from livehist.model.credentials import StorageCredential
+from livehist.model.files import ALL_USERS, USER_CREDENTIALS, AccessRule, DatasetInfo, Manifest
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import run_gil_bound
 
 READERS_PREFIX = "root_readers/"
-READERS_FORMAT_VERSION = 1
+READERS_FORMAT_VERSION = 2  # Version 1 has no `has_user_credentials`.
 _CACHED_VERDICT_COUNT = 10_000
 
 
 class _ReadersRecord(Struct):
     format_version: int
-    readers: tuple[str, ...]
+    readers: tuple[str, ...] | None  # None stands for all users.
+    has_user_credentials: bool = False
 
 
-def _find_forbidden_root(manifest: Manifest, forbidden_roots: frozenset[str]) -> str | None:
-    """Replicas have equal content, so a file is forbidden only if all of them are."""
-    files = list_with_friends(manifest.files)
-    return next((file.replicas[0] for file in files if file.replicas and forbidden_roots >= set(file.replicas)), None)
+def _find_blocking_root(manifest: Manifest, roots: frozenset[str], user_roots: frozenset[str]) -> str | None:
+    """Return one of `roots` that has a file whose other replicas are all under `roots` or `user_roots`.
+
+    Replicas have equal content, so any that a user may read permits all. Only its storage knows that of `user_roots`.
+    """
+    closed_roots, files = roots | user_roots, list_with_friends(manifest.files)
+    closed_files = (file for file in files if closed_roots.issuperset(file.replicas))
+    return next((root for file in closed_files for root in file.replicas if root in roots), None)
 
 
 class RootAccess:
@@ -35,48 +42,63 @@ class RootAccess:
     def __init__(self, store: FencedStore, get_manifest: Callable[[str], Awaitable[Manifest]]) -> None:
         self._store = store
         self._get_manifest = get_manifest
-        self._readers_by_root: dict[str, frozenset[str]] = {}  # Only of the roots that not all users may read.
-        self._saved_readers_by_root: dict[str, frozenset[str]] = {}
-        self._verdicts = LRUCache[tuple[str, frozenset[str]], str | None](_CACHED_VERDICT_COUNT)
+        self._records: dict[str, _ReadersRecord] = {}  # By name. Only of the roots that not all users may read.
+        self._saved_records: dict[str, _ReadersRecord] = {}
+        self._verdicts = LRUCache[tuple[str, frozenset[str], frozenset[str]], str | None](_CACHED_VERDICT_COUNT)
 
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(READERS_PREFIX)).items():
-            record = decode(value, _ReadersRecord)
-            check_format_version(key, record.format_version, READERS_FORMAT_VERSION)
-            self._readers_by_root[key.removeprefix(READERS_PREFIX)] = frozenset(record.readers)
-        self._saved_readers_by_root = self._readers_by_root.copy()
+            record = self._records[key.removeprefix(READERS_PREFIX)] = decode(value, _ReadersRecord)
+            if record.format_version != 1:
+                check_format_version(key, record.format_version, READERS_FORMAT_VERSION)
+        self._saved_records = self._records.copy()
 
-    def set_declarations(self, declarations: Iterable[Mapping[str, Readers]]) -> None:
-        """Apply the `readers`, by root, of all attached nodes. A user needs the consent of each that declares some."""
-        declared: dict[str, frozenset[str]] = {}
-        for root, readers in (item for declaration in declarations for item in declaration.items()):
-            self._readers_by_root.pop(root, None)
-            if readers != ALL_USERS:
-                declared[root] = declared.get(root, frozenset(readers)).intersection(readers)
-        self._readers_by_root |= declared
+    def set_declarations(self, declarations: Iterable[Mapping[str, AccessRule]]) -> None:
+        """Apply the rules, by root, of all attached nodes. A user needs the consent of each that declares one."""
+        rules_by_root = defaultdict[str, set[AccessRule]](set)
+        for root, rule in (item for declaration in declarations for item in declaration.items()):
+            rules_by_root[root].add(rule)
+        for root, rules in rules_by_root.items():
+            user_sets = [set(rule) for rule in rules if isinstance(rule, tuple)]
+            readers = tuple(sorted(set.intersection(*user_sets))) if user_sets else None
+            self._records[root] = _ReadersRecord(READERS_FORMAT_VERSION, readers, USER_CREDENTIALS in rules)
+            if rules == {ALL_USERS}:
+                del self._records[root]
 
     async def save_changes(self) -> None:
-        current, saved = self._readers_by_root.copy(), self._saved_readers_by_root
+        current, saved = self._records.copy(), self._saved_records
         if roots := [root for root in current | saved if current.get(root) != saved.get(root)]:
-            records = {root: _ReadersRecord(READERS_FORMAT_VERSION, tuple(sorted(current[root]))) for root in current}
             await self._store.commit(
-                {READERS_PREFIX + root: encode(records[root]) if root in records else None for root in roots}
+                {READERS_PREFIX + root: encode(current[root]) if root in current else None for root in roots}
             )
-            self._saved_readers_by_root = current
+            self._saved_records = current
 
     def list_forbidden_roots(self, user: str) -> frozenset[str]:
-        items = self._readers_by_root.items() if user != ADMIN_USER else ()
-        return frozenset(root for root, readers in items if user not in readers)
+        items = self._records.items() if user != ADMIN_USER else ()
+        return frozenset(root for root, item in items if item.readers is not None and user not in item.readers)
+
+    def list_user_roots(self) -> frozenset[str]:
+        """Return the roots with `credentials = "user"`."""
+        return frozenset(root for root, item in self._records.items() if item.has_user_credentials)
 
     async def check_datasets(self, user: str, datasets: Iterable[DatasetInfo]) -> None:
-        """Raise `AuthenticationError` unless `user` may read every file of `datasets`."""
-        forbidden_roots = self.list_forbidden_roots(user)
-        for info in datasets if forbidden_roots else ():
-            if (key := (info.manifest_blob, forbidden_roots)) not in self._verdicts:
+        """Raise `AuthenticationError` unless `user` may read every file of `datasets`, or its storage decides that."""
+        if blocked := await self._find_blocked_dataset(datasets, self.list_forbidden_roots(user)):
+            raise AuthenticationError(
+                f"{blocked}, which user {user!r} may not read; the administrator sets that root's readers"
+            )
+
+    async def check_credential(self, user: str, credential: StorageCredential, datasets: Iterable[DatasetInfo]) -> None:
+        """Raise `AuthenticationError` if a file of `datasets` needs `credential`, and that is unusable."""
+        problem = credential.explain_unusable(user)
+        if problem and (blocked := await self._find_blocked_dataset(datasets, self.list_user_roots())):
+            raise AuthenticationError(f"{blocked}, but {problem}")
+
+    async def _find_blocked_dataset(self, datasets: Iterable[DatasetInfo], roots: frozenset[str]) -> str | None:
+        for info in datasets if roots else ():
+            if (key := (info.manifest_blob, roots, self.list_user_roots())) not in self._verdicts:
                 manifest = await self._get_manifest(info.manifest_blob)
-                self._verdicts[key] = await run_gil_bound(_find_forbidden_root, manifest, forbidden_roots)
+                self._verdicts[key] = await run_gil_bound(_find_blocking_root, manifest, *key[1:])
             if root := self._verdicts[key]:
-                raise AuthenticationError(
-                    f"data set {info.name!r} has files in storage root {root}, which user {user!r} may not read; "
-                    "the administrator sets that root's readers"
-                )
+                return f"data set {info.name!r} has files in storage root {root}"
+        return None

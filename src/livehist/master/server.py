@@ -11,6 +11,7 @@ from livehist import metrics
 from livehist.control.ticker import call_periodically
 from livehist.errors import AuthenticationError, NotLeaderError, UnavailableError
 from livehist.master.client_relay import ClientRelay, RelayedUser
+from livehist.master.credentials import CredentialTable
 from livehist.master.leader import Leader
 from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
@@ -19,6 +20,7 @@ from livehist.merging.store import ResultStore
 from livehist.model import client_messages
 from livehist.model.codec import decode
 from livehist.model.control_messages import Report
+from livehist.model.credentials import ReplicateCredentials
 from livehist.model.message import Message
 from livehist.model.node_messages import (
     GetMasterState,
@@ -85,6 +87,7 @@ class MasterServer:
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))
         self._leader: Leader | None = None
+        self._credentials = CredentialTable(settings, network)
         self._peers = Peers(settings, network)
         self._relay = ClientRelay(network, lambda: self._election.leader_address)
 
@@ -118,6 +121,8 @@ class MasterServer:
                 self._leader.receive_report(message)
         elif isinstance(message, LeaderUnreachable) and (leader := self.leader):
             leader.tasks.spawn(self._send_relay_permit(leader, message))
+        elif isinstance(message, ReplicateCredentials) and self.leader is None:
+            self._credentials.adopt_replica(message)
         elif isinstance(message, RelayPermit):
             self._relay.add_permit(message)
 
@@ -178,7 +183,9 @@ class MasterServer:
         blobs = self._open_blobs(store.term)
         for replica in blobs.replicas:  # Until it has answered, no write waits for a predecessor that may be silent.
             replica.is_reachable = replica.address != self._election.replaced_address
-        self._leader = Leader(self._settings, store, blobs, self._plans, self._network, self._results)
+        self._leader = Leader(
+            self._settings, store, blobs, self._plans, self._network, self._results, self._credentials
+        )
         self._leader.tasks.spawn(self._peers.check_majority(blobs.replicas))
         self._leader.tasks.spawn(self._hold_lease(store))
         self._leader.tasks.spawn(call_periodically(self._check_disk, DISK_CHECK_INTERVAL_SECONDS))

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from livehist.errors import AuthenticationError, LivehistError, UnavailableError
 from livehist.membership.token_file import JoinToken
+from livehist.model.node_messages import SubmasterAddress
 from livehist.model.pool_messages import Admission, DescribeSite, JoinPool, SiteSettings
 from livehist.tasks import get_time
 from livehist.transport.addresses import join_address, split_address
@@ -45,13 +46,14 @@ class Membership(NamedTuple):
     It and `locate_submaster` raise once the pool has been revoked.
     """
 
+    authority: str  # See `JoinToken`.
     admission: Admission
     credentials: Credentials
     site_settings: SiteSettings
     address: str
     listening_socket: socket.socket
     renew_certificates: Callable[[Callable[[], float]], Coroutine[Any, Any, None]]
-    locate_submaster: Callable[[], Awaitable[str | None]]
+    locate_submaster: Callable[[], Awaitable[SubmasterAddress | None]]
 
 
 async def _repeat_call(call: Callable[[], Awaitable[T]], deadline: float) -> T:
@@ -117,7 +119,9 @@ class PoolWorker:
         address = build_worker_address(admission.name, endpoint if _take_connection(listening_socket) else "")
         renew = functools.partial(self._renew_certificates, credentials, admission.certificate_seconds)
         settings, locate = response.get_message(SiteSettings), functools.partial(self._locate_submaster, credentials)
-        return Membership(admission, credentials, settings, address, listening_socket, renew, locate)
+        return Membership(
+            self._token.authority, admission, credentials, settings, address, listening_socket, renew, locate
+        )
 
     async def _renew_certificates(
         self, credentials: Credentials, lifetime: float, measure_detached_seconds: Callable[[], float]
@@ -130,9 +134,10 @@ class PoolWorker:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         raise UnavailableError(f"no sub-master has granted this worker a lease for {MAX_DETACHED_SECONDS:g} s")
 
-    async def _locate_submaster(self, credentials: Credentials) -> str | None:
+    async def _locate_submaster(self, credentials: Credentials) -> SubmasterAddress | None:
         admission = await self._renew_certificate(credentials)
-        return admission.submaster_addresses[0] if admission and admission.submaster_addresses else None
+        addresses = admission.submaster_addresses if admission else []
+        return SubmasterAddress(addresses[0], addresses[1:]) if addresses else None
 
     async def _renew_certificate(self, credentials: Credentials) -> Admission | None:
         try:
@@ -148,7 +153,9 @@ class PoolWorker:
         return admission
 
     async def _request_first_admission(self) -> Admission:
-        if not (admission := await self._request_admission()).submaster_addresses:
+        if (admission := await self._request_admission()).pool_name != self._token.pool:
+            raise AuthenticationError(f"the token's secret is that of pool {admission.pool_name}; its file was edited")
+        if not admission.submaster_addresses:
             raise UnavailableError(f"the sub-master of site {admission.site} is not attached to the leader")
         return admission
 

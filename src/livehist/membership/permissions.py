@@ -3,6 +3,7 @@
 from livehist.errors import AuthenticationError
 from livehist.model.catalog_messages import GetStoredIndex, ProbeFileService, ReadBlocks, ReadIndex, ReadRanges
 from livehist.model.control_messages import Probe, Report
+from livehist.model.credentials import GetCredential
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import CopyFile, LocateRoots
 from livehist.model.message import Message
@@ -16,6 +17,7 @@ _ANONYMOUS_TYPES = (
     DeliverPart,
     DescribeSite,
     GetArtifacts,
+    GetCredential,
     GetShard,
     GetStoredIndex,
     LocateRoots,

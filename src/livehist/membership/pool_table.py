@@ -68,7 +68,7 @@ class PoolTable:
         site_names: list[str],
         cluster_secret: str | None,
     ) -> None:
-        self.trust_sender = TrustSender(network)
+        self.trust_sender = TrustSender[PoolTrust](network)
         self._store = store
         self._sites = sites
         self._site_names = site_names
@@ -136,6 +136,7 @@ class PoolTable:
             record.certificate_seconds,
             addresses,
             self._cluster_secret,
+            pool_name,
         )
 
     def record_job_count(self, name: str, job_count: int) -> None:
@@ -149,7 +150,7 @@ class PoolTable:
     def list_pools(self) -> list[PoolInfo]:
         infos = {name: PoolInfo(name, record.site, 0, 0, 0) for name, record in sorted(self._records.items())}
         for member in (member for site in self._sites.values() for member in site.capacity.members.values()):
-            if info := infos.get(member.pool):
+            if member.slot_count and (info := infos.get(member.pool)):  # A worker that is leaving has none.
                 info.worker_count += 1
                 info.slot_count += member.slot_count
         for info in infos.values():

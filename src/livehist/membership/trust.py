@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from typing import Generic, TypeVar
 
 from cachetools import TTLCache
 
@@ -20,16 +21,18 @@ RESEND_SECONDS = 10.0  # A one-way message may be lost.
 REACHABILITY_TIMEOUT_SECONDS = 0.5  # Within a site. A firewall that drops the connection gives no earlier answer.
 _MAX_CHILD_COUNT = 100_000
 
+M = TypeVar("M", bound=Message)
 
-class TrustSender:
-    """Answers the reports of children. A cluster that has never had a pool sends nothing."""
+
+class TrustSender(Generic[M]):
+    """Answers the reports of children with `trust`, once it has been set."""
 
     def __init__(self, network: Network) -> None:
-        self.trust: PoolTrust | None = None
+        self.trust: M | None = None
         self._network = network
         self._informed_incarnations = TTLCache[str, None](_MAX_CHILD_COUNT, RESEND_SECONDS, get_time)
 
-    def set_trust(self, trust: PoolTrust) -> None:
+    def set_trust(self, trust: M) -> None:
         if trust != self.trust:
             self.trust = trust
             self._informed_incarnations.clear()
@@ -52,7 +55,7 @@ class PoolGate:
         self._server = server
         self._credentials = credentials
         self._site_settings = site_settings
-        self._sender = TrustSender(network)
+        self._sender = TrustSender[PoolTrust](network)
 
     def check_worker(self, worker: WorkerIdentity) -> None:
         self._get_pool_name(worker)

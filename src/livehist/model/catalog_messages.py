@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 
@@ -48,6 +49,7 @@ class Listing(Struct):
     empty_directories: list[str] = []
     outside_matches: list[tuple[int, str]] = []
     has_only_replicas: bool | Literal["inferred"] = False
+    denial: str = ""  # Why the user's credential could not look up some logical name, which then has no match here.
 
 
 class FileRequest(NamedTuple):
@@ -102,6 +104,7 @@ class ReadRanges(Message):
 
     root: str
     file: FileRecord
+    requester: Requester = Requester()
 
 
 class ReadBlocks(Message):
@@ -109,6 +112,7 @@ class ReadBlocks(Message):
 
     root: str
     file: FileRecord
+    requester: Requester = Requester()
 
 
 class ReadIndex(Message):
@@ -117,6 +121,7 @@ class ReadIndex(Message):
     root: str
     file: FileRecord
     prediction: ColumnPrediction
+    requester: Requester = Requester()
 
 
 class GetStoredIndex(Message):
@@ -142,7 +147,7 @@ class ScanSite(Message):
     roots: list[str]
     depth: ScanDepth = ScanDepth.HEADER
     submaster_address: str = ""
-    user: str = ""  # Whose share of the URL scanners it takes.
+    user: str = ""  # Whose share of the URL scanners it takes, and whose storage credential.
 
 
 class ScanProgress(Message):

@@ -13,6 +13,8 @@ from livehist.model.urls import strip_credentials
 DerivedKind = Literal["snapshot", "friend", "files"]
 Readers = tuple[str, ...] | Literal["all"]
 ALL_USERS: Final = "all"
+AccessRule = tuple[str, ...] | Literal["all", "user"]  # `Readers`, or that the storage checks each user's credential.
+USER_CREDENTIALS: Final = "user"
 
 
 class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -25,6 +27,7 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     it, so it is "inferred": a glob is accepted, with a warning, if the root has exactly the other roots' matches.
     `readers` are the users, besides the administrator, for whom nodes read a URL root with their credentials.
     `verifies_checksums` declares that the storage detects corruption itself, so its checksums replace hashing.
+    With `credentials = "user"`, nodes read a URL root with the credential that each user's client has forwarded.
     """
 
     name: str
@@ -34,8 +37,20 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     has_only_replicas: bool | Literal["inferred"] = False
     readers: Readers | None = None
     verifies_checksums: bool = False
+    credentials: Literal["service", "user"] = "service"
 
     def __post_init__(self) -> None:
+        if self.has_user_credentials and not (
+            is_url(self.location) and strip_credentials(self.location) == self.location
+        ):
+            raise InvalidRequestError(
+                f'storage root {self.name!r} has credentials = "user", so its location must be a URL '
+                "without a user name or parameters"
+            )
+        if self.has_user_credentials and self.readers is not None:
+            raise InvalidRequestError(
+                f'storage root {self.name!r} cannot have readers: with credentials = "user", the storage decides'
+            )
         if self.verifies_checksums and not is_url(self.location):
             raise InvalidRequestError(
                 f"storage root {self.name!r} cannot have verifies_checksums: only a server reports a file's checksum"
@@ -45,9 +60,17 @@ class StorageRoot(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
                 f"storage root {self.name!r} cannot have readers: it is a directory, which any analysis can open"
             )
 
+    @property
+    def has_user_credentials(self) -> bool:
+        return self.credentials == USER_CREDENTIALS
+
+    @property
+    def access_rule(self) -> AccessRule | None:
+        return USER_CREDENTIALS if self.has_user_credentials else self.readers
+
     def list_restricted_paths(self) -> list[str]:
         """Return the paths that executors must not read, because they describe files that not all users may read."""
-        return [] if self.readers in (None, ALL_USERS) else self.list_local_paths()
+        return [] if self.access_rule in (None, ALL_USERS) else self.list_local_paths()
 
     def list_local_paths(self) -> list[str]:
         return [path for path in (self.location, self.index_directory) if path and not is_url(path)]

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from msgspec import Struct
 
-from livehist.model.files import Readers
+from livehist.model.files import AccessRule
 
 
 class Member(Struct, frozen=True, omit_defaults=True):
@@ -22,7 +22,7 @@ class Member(Struct, frozen=True, omit_defaults=True):
     column_cache_bytes: int = 0
     is_changing_sites: bool = False  # It offers no slots only until it has returned to its own sub-master.
     forbids_ptrace: bool = False  # It cannot give executors a client's hash secret.
-    readers_by_root: dict[str, Readers] = {}  # Of the roots for which its configuration names some.
+    readers_by_root: dict[str, AccessRule] = {}  # Of the roots for which its configuration has one.
     profile: str = ""  # A worker's encoded numeric profile.
     pool: str = ""  # Of a worker that has joined with a token. It may leave at any time, so it holds no derived files.
 

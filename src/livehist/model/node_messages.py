@@ -168,6 +168,7 @@ class LocateSubmaster(Message):
 
 class SubmasterAddress(Message):
     address: str | None  # None while the site has no sub-master attached.
+    other_addresses: list[str] = []  # Of the other sites.
 
 
 class GetArtifacts(Message):

@@ -93,6 +93,7 @@ class Admission(Message):
     certificate_seconds: float
     submaster_addresses: list[str]
     cluster_secret: str | None
+    pool_name: str
 
 
 class DescribeSite(Message):
@@ -114,3 +115,9 @@ class PoolTrust(Message):
 
     authority: str
     names_by_pool_id: dict[str, str]
+
+
+class RevocationList(Message):
+    """Between nodes: the static nodes' certificates that the cluster's authority has revoked."""
+
+    pem: str

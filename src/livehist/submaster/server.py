@@ -28,7 +28,7 @@ from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.model.derived_messages import HandOverFiles, LocateRoots, RelayCall
-from livehist.model.files import Readers
+from livehist.model.files import AccessRule
 from livehist.model.members import Member
 from livehist.model.message import Message
 from livehist.model.node_messages import (
@@ -67,7 +67,7 @@ class SubmasterServer:
         batch_log: BlobStore,
         file_service: FileServer,
         identity_file: IdentityFile | None = None,
-        readers_by_root: dict[str, Readers] | None = None,
+        readers_by_root: dict[str, AccessRule] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         results: ResultStore | None = None,
     ) -> None:
@@ -90,6 +90,9 @@ class SubmasterServer:
         )
         self._is_recovered = False
         self._has_scheduled_commands = False
+
+    def get_parent_address(self) -> str:
+        return self._machine.uplink.parent_address
 
     async def run(self) -> None:
         await asyncio.to_thread(warm_up)

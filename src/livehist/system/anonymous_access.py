@@ -32,8 +32,8 @@ class Confinement(NamedTuple):
     readable_paths: Sequence[str]
     renewed_paths: Sequence[str]
 
-    def build_rules(self) -> Rules:
-        return Rules(self.hidden_paths, self.readable_paths, [], self.renewed_paths)
+    def build_rules(self, writable_paths: Sequence[str] = ()) -> Rules:
+        return Rules(self.hidden_paths, self.readable_paths, writable_paths, self.renewed_paths)
 
 
 def build_confinement(hidden_paths: Sequence[str], readable_paths: Sequence[str] = ()) -> Confinement:

@@ -1,7 +1,7 @@
 """Keys, certificates and revocation lists, for the cluster's authorities and for that of the pools."""
 
 import datetime
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import cast
 
 from cryptography import x509
@@ -36,13 +36,16 @@ class Signer:
     def encode_certificate(self) -> bytes:
         return self._certificate.public_bytes(Encoding.PEM)
 
-    def encode_revocation_list(self, serial_numbers: Iterable[int]) -> bytes:
+    def encode_revocation_list(self, serial_numbers: Collection[int]) -> bytes:
         start, end = self._certificate.not_valid_before_utc, self._certificate.not_valid_after_utc
         builder = x509.CertificateRevocationListBuilder().issuer_name(self._certificate.subject)
         for serial_number in sorted(serial_numbers):
             entry = x509.RevokedCertificateBuilder().serial_number(serial_number).revocation_date(start)
             builder = builder.add_revoked_certificate(entry.build())
-        return builder.last_update(start).next_update(end).sign(self._key, hashes.SHA256()).public_bytes(Encoding.PEM)
+        updated_at = start + datetime.timedelta(seconds=len(serial_numbers))  # Of two lists, OpenSSL uses the later.
+        return (
+            builder.last_update(updated_at).next_update(end).sign(self._key, hashes.SHA256()).public_bytes(Encoding.PEM)
+        )
 
     def sign_certificate(
         self,

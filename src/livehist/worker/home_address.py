@@ -1,4 +1,4 @@
-"""Lets a worker follow its site's sub-master to another address, which only the leader can tell it."""
+"""Lets a worker follow the sub-masters to other addresses, which only the leader can tell it."""
 
 import asyncio
 import contextlib
@@ -17,16 +17,16 @@ FIRST_INQUIRY_SECONDS, MAX_INQUIRY_SECONDS = 1.0, 30.0
 logger = logging.getLogger(__name__)
 
 
-async def ask_masters(network: Network, master_addresses: list[str], site: str) -> str | None:
+async def ask_masters(network: Network, master_addresses: list[str], site: str) -> SubmasterAddress | None:
     for address in master_addresses:
         with contextlib.suppress(LivehistError):
             response = await network.call(address, LocateSubmaster(site), timeout=CALL_TIMEOUT_SECONDS)
-            return response.get_message(SubmasterAddress).address
+            return response.get_message(SubmasterAddress)
     return None
 
 
 async def follow_submaster(
-    server: WorkerServer, first_address: str, locate_submaster: Callable[[], Awaitable[str | None]]
+    server: WorkerServer, first_address: str, locate_submaster: Callable[[], Awaitable[SubmasterAddress | None]]
 ) -> None:
     """Call `locate_submaster`, less and less often, while the worker has no lease from its own sub-master.
 
@@ -39,8 +39,9 @@ async def follow_submaster(
         if was_at_home or server.is_at_home():
             delay = FIRST_INQUIRY_SECONDS
             continue
-        located_address = await locate_submaster()
-        next_address = first_address if located_address == address else located_address
+        located = await locate_submaster() or SubmasterAddress(None)
+        server.add_fallback_addresses(located.other_addresses)
+        next_address = first_address if located.address == address else located.address
         if next_address and next_address != address and not server.is_at_home():
             logger.info("trying the sub-master of this site at %s", next_address)
             server.set_home_address(address := next_address)

@@ -107,6 +107,9 @@ class WorkerMachine:
     def is_at_home(self, now: float) -> bool:
         return self._submaster_index == 0 and now < self.uplink.lease_deadline
 
+    def add_fallback_addresses(self, addresses: list[str]) -> None:
+        self._submaster_addresses += [item for item in addresses if item not in self._submaster_addresses]
+
     def set_home_address(self, address: str) -> None:
         self._submaster_addresses[0] = address
         self.uplink.needs_snapshot = True

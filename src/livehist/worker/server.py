@@ -23,7 +23,7 @@ from livehist.file_service.index_mirror import IndexMirror
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import is_derived_root
-from livehist.model.files import Readers
+from livehist.model.files import AccessRule
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
 from livehist.model.members import Member
@@ -74,7 +74,7 @@ class WorkerServer:
         forbids_ptrace: bool = False,
         pool: str = "",
         index_mirror: IndexMirror | None = None,
-        readers_by_root: dict[str, Readers] | None = None,
+        readers_by_root: dict[str, AccessRule] | None = None,
         is_disk_hung: Callable[[], bool] = bool,
         measure_cpu_slowdown: Callable[[], float] = lambda: 1.0,
         recorder: Recorder | None = None,
@@ -122,6 +122,9 @@ class WorkerServer:
     def is_at_home(self) -> bool:
         """Return whether the worker has a lease from the sub-master of its own site."""
         return self._machine.is_at_home(get_time())
+
+    def add_fallback_addresses(self, addresses: list[str]) -> None:
+        self._machine.add_fallback_addresses(addresses)
 
     def set_home_address(self, address: str) -> None:
         self._machine.set_home_address(address)

@@ -4,9 +4,10 @@ import pytest
 
 from livehist.deploy.config import decode_config
 from livehist.deploy.provisioning import initialize_cluster
-from livehist.deploy.root_readers import check_readers, choose_local_readers
+from livehist.deploy.root_readers import check_readers, choose_local_readers, restrict_credentials
 from livehist.deploy.topology import SiteSpec, Topology
 from livehist.errors import InvalidRequestError
+from livehist.events.backends.credentials import read_bearer_token
 from livehist.model.files import StorageRoot
 from livehist.system import access_rules
 
@@ -36,6 +37,15 @@ def test_root_that_is_read_with_a_credential_needs_readers(variable):
     check_readers([StorageRoot("disk", "/data"), StorageRoot("eos", URL, readers=())])
     with pytest.raises(InvalidRequestError, match=re.escape(f"'eos' would be read with ${variable}")):
         check_readers([StorageRoot("eos", URL)])
+
+
+@pytest.mark.parametrize(
+    ("options", "is_presented"), [({}, False), ({"credentials": "user"}, False), ({"readers": "all"}, True)]
+)
+def test_credential_that_appears_later_is_presented_only_with_readers(options, is_presented):
+    restrict_credentials([StorageRoot("disk", "/data"), StorageRoot("eos", URL, **options)])
+    access_rules.os.environ["BEARER_TOKEN"] = "secret"
+    assert bool(read_bearer_token()) == ("XrdSecPROTOCOL" not in access_rules.os.environ) == is_presented
 
 
 def test_credential_in_the_url_needs_readers_and_is_not_shown():

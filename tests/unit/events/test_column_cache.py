@@ -123,7 +123,7 @@ def test_lzma_is_decompressed_once_even_across_a_restart(worker, monkeypatch, re
     worker.check_columns(file)
     worker.stop()
     worker.start()
-    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    monkeypatch.delattr("livehist.file_service.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == (file.replicas == ("remote",))
 
 
@@ -155,7 +155,7 @@ def test_entries_survive_background_hashing(worker, scan_sample, monkeypatch):
     worker.check_columns(unhashed := scan_sample("local", ScanDepth.INDEX))
     hashed = scan_sample("local", ScanDepth.CONTENT)
     assert hashed.revisions != unhashed.revisions
-    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    monkeypatch.delattr("livehist.file_service.reader_pool.ReaderPool.call_reader")
     worker.check_columns(hashed, "next")
 
 
@@ -174,7 +174,7 @@ def test_entry_from_other_blocks_is_rejected_once_its_file_is_hashed(worker, sca
 def test_unhashed_remote_file_is_transferred_again_but_decompressed_once(worker, scan_sample, monkeypatch):
     worker.check_columns(file := scan_sample("remote", ScanDepth.INDEX))
     monkeypatch.delattr(compression, "_decode_xz")
-    monkeypatch.delattr("livehist.worker.reads.reader_pool.ReaderPool.call_reader")
+    monkeypatch.delattr("livehist.file_service.reader_pool.ReaderPool.call_reader")
     assert worker.check_columns(file, "next") == 1 + len(NAMES)
     assert worker.check_columns(scan_sample("remote", ScanDepth.CONTENT), "last") == 1  # For the hashed index.
 

@@ -17,8 +17,8 @@ import urllib3
 
 from livehist.errors import ReadError
 from livehist.events.backends.byte_ranges import Part
-from livehist.events.backends.credentials import build_authorization_headers
-from livehist.events.backends.interface import ByteRange
+from livehist.events.backends.credentials import build_authorization_headers, get_user_proxy_path
+from livehist.events.backends.interface import AccessDeniedError, ByteRange
 from livehist.events.backends.retries import ServerError, ThrottledError, TransientError
 from livehist.model.urls import strip_credentials
 
@@ -58,6 +58,8 @@ def _get_pool(process_id: int, authority_directory: str, *ssl_variables: str | N
     """`process_id` is in the cache key, so that a forked process does not use its parent's connections."""
     context = ssl.create_default_context()
     context.load_verify_locations(capath=authority_directory)
+    if proxy_path := get_user_proxy_path():
+        context.load_cert_chain(proxy_path)
     return urllib3.PoolManager(maxsize=MAX_CONNECTION_COUNT, ssl_context=context)
 
 
@@ -75,7 +77,8 @@ def _check_status(url: str, response: urllib3.BaseHTTPResponse) -> None:
         raise ThrottledError(f"HTTP status {status}", 0.0)
     if status >= 500 or status == HTTPStatus.REQUEST_TIMEOUT:
         raise ServerError(f"HTTP status {status}")
-    raise ReadError(f"cannot read {strip_credentials(url)}: HTTP status {status}")
+    error_type = AccessDeniedError if status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN) else ReadError
+    raise error_type(f"cannot read {strip_credentials(url)}: HTTP status {status}")
 
 
 def _parse_sizes(url: str, response: urllib3.BaseHTTPResponse, offset: int, size: int) -> tuple[int, int]:

@@ -20,7 +20,7 @@ class StaleHandleError(ReadError):
 
 
 class AccessDeniedError(ReadError):
-    """An XRootD server denies access to the URL."""
+    """The server denies access to the URL."""
 
 
 class DirectoryEntry(NamedTuple):

@@ -46,6 +46,7 @@ REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
 PING_TIMEOUT = 2.0
 HUNG_SERVER_SECONDS = 60.0  # For this long, a redirector is asked for another data server.
 
+_AUTHENTICATION_FAILED = 204  # errAuthFailed
 _ERROR_RESPONSE = 400  # errErrorResponse
 _IS_CACHE = 0x80  # kXR_attrCache
 _IS_PROXY = 0x200  # kXR_attrProxy
@@ -81,7 +82,7 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, timeo
         raise _NotFoundError(f"cannot open {strip_credentials(url)}: {message}")
     if status.errno == _UNSUPPORTED:
         raise ReadError(f"cannot read {strip_credentials(url)}: {message}")
-    if status.errno == _NOT_AUTHORIZED:
+    if status.errno == _NOT_AUTHORIZED or status.code == _AUTHENTICATION_FAILED:
         raise AccessDeniedError(f"cannot read {strip_credentials(url)}: {message}")
     raise (ServerError if status.code == _ERROR_RESPONSE else TransientError)(message)
 

@@ -32,6 +32,7 @@ from livehist.executor.protocol import (
     RunSpec,
     TemplateSettings,
 )
+from livehist.file_service.user_processes import UserProcesses
 from livehist.model import failures
 from livehist.model.chunks import FIRST_DIVISIBLE_PLAN_VERSION, Chunk
 from livehist.model.codec import Buffer
@@ -117,6 +118,7 @@ class ExecutorPool:
         account_owner: str | None = None,
         column_cache: ColumnCache | None = None,
         request_index: RequestIndex | None = None,
+        user_processes: UserProcesses | None = None,
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
         environment_store: EnvironmentStore | None = None,
@@ -138,6 +140,7 @@ class ExecutorPool:
             column_cache,
             request_index,
             list(map(os.path.abspath, hidden_paths)),
+            user_processes,
         )
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
@@ -572,7 +575,9 @@ def _compute_scratch_limit(directory: Path, slot_count: int) -> int:
 def _make_absolute(root: StorageRoot) -> StorageRoot:
     """An executor has another working directory."""
     location = root.location if is_url(root.location) else os.path.realpath(root.location)
-    return StorageRoot(root.name, location, root.index_directory and os.path.realpath(root.index_directory))
+    return replace(
+        root, location=location, index_directory=root.index_directory and os.path.realpath(root.index_directory)
+    )
 
 
 async def _report_startup_error(chunk: Chunk, error: Exception) -> RunResult:

@@ -9,14 +9,16 @@ from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
 from livehist.events.index.block_ranges import BlockRange, list_byte_ranges, split_content, split_ranges, unpack_ranges
 from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileIndex, ReadFileRanges
+from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.remote import fetch_url_index, read_remote_blocks, read_remote_index, read_remote_ranges
+from livehist.file_service.user_processes import UserSession
 from livehist.model.codec import Buffer
+from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.system.linux import write_buffers
 from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
-from livehist.worker.reads.reader_pool import ReaderPool
 from livehist.worker.reads.shared_reads import Destination
 
 
@@ -35,19 +37,26 @@ class ServedReplica:
     address: str
     cached_file: FileRecord  # For the keys of its block ranges in the column cache.
     call_limit: asyncio.Semaphore  # Shared by all files of the storage root.
+    requester: Requester
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
         async with self.call_limit:
-            return await read_remote_index(self.network, self.address, self.file.replicas[0], self.file, prediction)
+            return await read_remote_index(
+                self.network, self.address, self.file.replicas[0], self.file, prediction, self.requester
+            )
 
     async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
         async with self.call_limit:
-            return await read_remote_blocks(self.network, self.address, self.file.replicas[0], self.file, block_ranges)
+            return await read_remote_blocks(
+                self.network, self.address, self.file.replicas[0], self.file, block_ranges, self.requester
+            )
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         async with self.call_limit:
-            return await read_remote_ranges(self.network, self.address, self.file.replicas[0], self.file, ranges)
+            return await read_remote_ranges(
+                self.network, self.address, self.file.replicas[0], self.file, ranges, self.requester
+            )
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
         offset = destination.offset
@@ -63,10 +72,11 @@ class LocatedReplica:
     """A path or URL. `request_index` has a missing index built."""
 
     opening: OpenFile
-    readers: ReaderPool
+    readers: ReaderPool | UserSession
     fetch_artifacts: FetchArtifacts
     request_index: Callable[[], Awaitable[None]] | None
     cached_file: FileRecord
+    requester: Requester
 
     @property
     def file(self) -> FileRecord:

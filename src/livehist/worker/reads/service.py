@@ -26,8 +26,11 @@ from livehist.events.index.store import decode_record
 from livehist.events.listing import join_location
 from livehist.executor.file_reader import OpenFile, TranscodeBlocks
 from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
+from livehist.file_service.reader_pool import ReaderPool
+from livehist.file_service.user_processes import UserProcesses, UserSession
 from livehist.model.chunks import Chunk
 from livehist.model.codec import Buffer
+from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord, ReadHints, StorageRoot, is_url
 from livehist.model.queries import Job, Usage
 from livehist.system import hung_paths
@@ -36,7 +39,6 @@ from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.cache_policy import CachePolicy
 from livehist.worker.reads.idle_queue import IdleQueue
 from livehist.worker.reads.prediction import ColumnPredictor
-from livehist.worker.reads.reader_pool import ReaderPool
 from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplica
 from livehist.worker.reads.shared_reads import ReadIntoBuffer
 
@@ -49,7 +51,7 @@ _REMEMBERED_TRANSCODING_COUNT = 16_384
 _TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
 
 T = TypeVar("T")
-RequestIndex = Callable[[StorageRoot, FileRecord], Awaitable[None]]
+RequestIndex = Callable[[StorageRoot, FileRecord, UserSession | None], Awaitable[None]]
 _EntryByRange = dict[BlockRange, Buffer]
 _PrefetchKey = tuple[str, int, str]  # (job ID, chunk index, replica)
 
@@ -58,6 +60,10 @@ logger = logging.getLogger(__name__)
 
 def _get_prefetch_key(job: Job, chunk: Chunk) -> _PrefetchKey:
     return job.id, chunk.index, chunk.file.replicas[0]
+
+
+def _get_opening_key(replica: Replica) -> tuple[Requester, str, str]:
+    return replica.requester, replica.file.replicas[0], replica.file.name
 
 
 def _is_path(location: FileLocation | None) -> bool:
@@ -77,7 +83,10 @@ async def _read_missing_blocks(
 
 
 class ReadService:
-    """An executor names only a chunk of its run, so it gets cached columns only of files that its query reads."""
+    """An executor names only a chunk of its run, so it gets cached columns only of files that its query reads.
+
+    It gets those of a URL or another node only once its job has opened the file, which checks its user's access.
+    """
 
     def __init__(
         self,
@@ -88,7 +97,9 @@ class ReadService:
         cache: ColumnCache | None,
         request_index: RequestIndex | None = None,
         hidden_paths: Sequence[str] = (),
+        user_processes: UserProcesses | None = None,
     ) -> None:
+        self._user_processes = user_processes
         self.predictor = ColumnPredictor()
         self.idle_queue = IdleQueue(slot_count)
         self._roots = roots
@@ -109,7 +120,10 @@ class ReadService:
             _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
         )
         self._first_seen_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By job ID.
-        self._check_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By index key.
+        self._check_times: LRUCache[tuple[str, str], float] = LRUCache(
+            _REMEMBERED_PREFETCH_COUNT
+        )  # By index key and user.
+        self._opened_files: LRUCache[tuple[Requester, str, str], None] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
         self._index_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
@@ -199,6 +213,8 @@ class ReadService:
             if not prefetch.cancelled() and (error := prefetch.result()):
                 raise error
         if request.block_ranges is not None:
+            if not _is_path(spec.locations[request.position]) and _get_opening_key(replica) not in self._opened_files:
+                await self._load_index(replica, ColumnPrediction(frozenset(), chunk.start, chunk.stop))
             return await self._serve_blocks(spec, chunk, replica, request.block_ranges)
         return [(await self._load_index(replica, self._predict_columns(job, chunk)))[0]]
 
@@ -253,19 +269,27 @@ class ReadService:
         if not _is_path(location) and awaits_hashing(chunk.file.revisions):
             # A server's stamp can survive an edit, so only this job may reuse the block ranges that have no checksums.
             cached_file = replace(chunk.file, revisions=(*chunk.file.revisions, job.id.encode()))
+        requester = Requester(job.user, job.id)
         if location is not None:
-            request_index = None
-            if self._request_index and (root := self._roots.get(chunk.file.replicas[0])):
-                request_index = functools.partial(self._request_index, root, chunk.file)
-            readers = self._url_readers if is_url(chunk.file.replicas[0]) else self._readers
+            request_index, session = None, None
+            if (root := self._roots.get(chunk.file.replicas[0])) and root.has_user_credentials:
+                session = UserSession.open(self._user_processes, requester)
+            if self._request_index and root:
+                request_index = functools.partial(self._request_index, root, chunk.file, session)
+            readers = session or (self._url_readers if is_url(chunk.file.replicas[0]) else self._readers)
             return LocatedReplica(
-                OpenFile(job.id, location, chunk.file), readers, self._fetch_artifacts, request_index, cached_file
+                OpenFile(job.id, location, chunk.file),
+                readers,
+                self._fetch_artifacts,
+                request_index,
+                cached_file,
+                requester,
             )
         assert self._network is not None
         address = servers[chunk.file.replicas[0]]
         call_limit = self._call_limits.setdefault(chunk.file.replicas[0], asyncio.Semaphore(self._max_calls_per_root))
         first_seen_at = self._first_seen_times.setdefault(job.id, time.monotonic())
-        return ServedReplica(first_seen_at, chunk.file, self._network, address, cached_file, call_limit)
+        return ServedReplica(first_seen_at, chunk.file, self._network, address, cached_file, call_limit, requester)
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -317,17 +341,22 @@ class ReadService:
     async def _load_index(self, replica: Replica, prediction: ColumnPrediction) -> tuple[Buffer, int]:
         """Return the encoded index, and the size of the predicted block ranges if they arrived with it.
 
-        A served file is checked once after the job has arrived, so jobs that wait for a slow server share one check.
+        A served file is checked once after the job has arrived, so a user's waiting jobs share one check.
         """
-        key = _compute_index_key(replica)
+        check_key = (key := _compute_index_key(replica)), replica.requester.user
         async with self._index_locks.setdefault(key, asyncio.Lock()):
             started_at = time.monotonic()
             if (index := await self._load_cached_index(replica)) is not None:
-                if isinstance(replica, ServedReplica) and self._check_times.get(key, -math.inf) < replica.job_seen_at:
+                if (
+                    isinstance(replica, ServedReplica)
+                    and self._check_times.get(check_key, -math.inf) < replica.job_seen_at
+                ):
                     await replica.read_ranges([])  # Raises if the file is changed, deleted or no longer readable.
-                    self._check_times[key] = started_at
+                    self._check_times[check_key] = started_at
+                self._opened_files[_get_opening_key(replica)] = None
                 return index, 0
             index, *entries = await replica.read_index(prediction)
+            self._opened_files[_get_opening_key(replica)] = None
             block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction) if entries else []
             for block_range, entry in zip(block_ranges, entries, strict=True):
                 if compute_key(replica.cached_file, block_range) not in self._cache:  # A cached one may be transcoded.
@@ -336,7 +365,7 @@ class ReadService:
                 self._cache.keep_in_memory(key, index)
             elif index:
                 self._cache.save_entries({key: index})
-                self._check_times[key] = started_at
+                self._check_times[check_key] = started_at
             return index, sum(map(len, entries))
 
     async def _serve_blocks(self, spec: RunSpec, chunk: Chunk, replica: Replica, request: BlockRequest) -> list[Buffer]:

@@ -14,7 +14,7 @@ from livehist.errors import ReadError
 from livehist.events.index.block_ranges import split_content
 from livehist.executor.file_reader import CONFINEMENT_VARIABLE
 from livehist.executor.protocol import ReadReply
-from livehist.file_service.fork_client import ForkClient
+from livehist.file_service.fork_client import ForkClient, Forker
 from livehist.model.codec import Buffer
 from livehist.system.anonymous_access import build_confinement, get_connection_variables
 from livehist.system.channel import AsyncChannel
@@ -46,9 +46,11 @@ class ReaderPool:
     With `hidden_paths`, they are confined and have no storage credentials.
     """
 
-    def __init__(self, process_count: int, hidden_paths: Sequence[str] = ()) -> None:
+    def __init__(self, process_count: int, hidden_paths: Sequence[str] = (), fork_client: Forker | None = None) -> None:
         self._readers = [_Reader() for _ in range(process_count)]
-        self.fork_client = ForkClient("livehist.executor.file_reader", lambda: _build_environment(hidden_paths))
+        self.fork_client = fork_client or ForkClient(
+            "livehist.executor.file_reader", lambda: _build_environment(hidden_paths)
+        )
 
     def close(self) -> None:
         for reader in self._readers:
