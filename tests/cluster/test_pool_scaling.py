@@ -1,11 +1,14 @@
 """`livehist pool run` scales a pool from and to zero."""
 
 import json
+import shlex
 import subprocess
 import time
 
 import livehist
-from tests.cluster.pool_processes import PoolProcesses
+from tests.cluster.htcondor import list_condor_jobs, start_htcondor
+from tests.cluster.kubernetes_api import start_kubernetes_api
+from tests.cluster.pool_processes import COMMAND, PoolProcesses
 from tests.cluster.slurm import list_jobs, start_slurm
 from tests.cluster.test_derived_data import wait_until
 from tests.cluster.test_derived_life_cycle import read_ids
@@ -65,3 +68,78 @@ def test_local_processes_end_with_the_scaler(sites, tmp_path):  # noqa: F811
         assert scaler.wait(60) == 0
         wait_until(lambda: not pool.list_workers())
         wait_until(lambda: not list(tmp_path.glob("tmp/livehist-workers-*/*")))
+
+
+def check_adoption_and_replacement(pool, options, list_job_ids, remove_job):
+    """The second scaler takes over the job of a killed one, replaces it when it is removed, and cancels that."""
+    scaler = start_scaler(pool, *options, "--min", 1, "--max", 1)
+    assert read_ids(pool.client, "*.root") == IDS
+    assert "already in use" in pool.run_command(*scaler.args[3:], expected_status=1)
+    (job_id,) = list_job_ids()
+    scaler.kill()
+    scaler.wait()
+    scaler = start_scaler(pool, *options, "--min", 1, "--max", 1)
+    wait_until(lambda: "Adopted 1 jobs" in scaler.log_path.read_text())
+    assert list(list_job_ids()) == [job_id]
+    earlier_workers = pool.list_workers()
+    remove_job(job_id)
+    wait_until(lambda: pool.list_workers() - earlier_workers, 120)
+    assert read_ids(pool.client, "*.root") == IDS
+    scaler.terminate()
+    assert scaler.wait(60) == 0
+    wait_until(lambda: not list_job_ids() and not pool.list_workers())
+
+
+def check_misspelled_option(pool, options):
+    arguments = "--directory", pool.directory / "run", "--min", 1, "--max", 1, "--worker-options", "--idle-timout 3"
+    output = pool.run_command("pool", "run", "batch", *options, *arguments, expected_status=1)
+    assert "--idle-timout" in output.partition("no job has become a worker")[2]
+
+
+def test_slurm_jobs_are_adopted_and_replaced(sites, tmp_path, require_program, monkeypatch):  # noqa: F811
+    with (
+        start_slurm(require_program, monkeypatch),
+        livehist.LocalCluster(sites, 0) as cluster,
+        PoolProcesses(cluster, tmp_path) as pool,
+    ):
+        options = "--provider", "slurm", "--option", "walltime=1-00:00:00"
+        check_adoption_and_replacement(pool, options, list_jobs, lambda job_id: subprocess.run(["scancel", job_id]))
+
+
+def test_htcondor_jobs_are_adopted_and_replaced(sites, tmp_path, monkeypatch):  # noqa: F811
+    with (
+        start_htcondor(monkeypatch),
+        livehist.LocalCluster(sites, 0, tls=True) as cluster,
+        PoolProcesses(cluster, tmp_path) as pool,
+    ):
+        options = "--provider", "htcondor"
+        check_adoption_and_replacement(
+            pool, options, list_condor_jobs, lambda job_id: subprocess.run(["condor_rm", job_id])
+        )
+        assert all("draining" in path.read_text() for path in tmp_path.glob("run/jobs/*.stderr"))
+        check_misspelled_option(pool, options)
+        wait_until(lambda: not list_condor_jobs())
+
+
+def test_kubernetes_pods_are_adopted_and_replaced(sites, tmp_path):  # noqa: F811
+    (template_path := tmp_path / "pod.yaml").write_text("spec:\n  nodeSelector: {disk: ssd}\n")
+    with (
+        livehist.LocalCluster(sites, 0, tls=True) as cluster,
+        PoolProcesses(cluster, tmp_path) as pool,
+        start_kubernetes_api(pool) as api,
+    ):
+
+        def evict_pod(name):
+            spec = api.delete_pod(name)["spec"]
+            assert (spec["restartPolicy"], spec["nodeSelector"]) == ("Never", {"disk": "ssd"})
+            assert spec["containers"][0]["resources"]["limits"] == {"cpu": "1", "memory": "2Gi"}
+
+        options = "--provider", "kubernetes", "--executable", shlex.join(COMMAND), "--option", "image=livehist"
+        output = pool.run_command(
+            "pool", "run", "batch", "--max", 1, "--directory", tmp_path, *options, expected_status=1
+        )
+        assert "namespace default is forbidden" in output
+        options += "--option", "namespace=physics", "--option", f"template={template_path}"
+        check_adoption_and_replacement(pool, options, lambda: list(api.objects["pods"]), evict_pod)
+        check_misspelled_option(pool, options)
+        assert api.objects == {"pods": {}, "secrets": {}}

@@ -19,6 +19,8 @@ from livehist.errors import InvalidRequestError
 if TYPE_CHECKING:
     from livehist.client.pools import PoolClient
 
+ORPHAN_TIMEOUT_SECONDS = 600.0
+
 TokenFile = Annotated[Path, Option(dir_okay=False, help="Where to write the join token. Only its owner can read it.")]
 
 pool_app = typer.Typer(no_args_is_help=True, help="Let batch jobs join as workers, and scale them with the work.")
@@ -86,7 +88,7 @@ def run_pool(
     target_seconds: Annotated[float, Option(min=0.1, help="Request enough slots to end the work in this time.")] = 20.0,
     idle_seconds: Annotated[float, Option(min=0, help="Keep jobs for this long after they were needed.")] = 120.0,
     option: Annotated[
-        list[str] | None, Option(metavar="KEY=VALUE", help="An argument of Parsl's provider class. Repeatable.")
+        list[str] | None, Option(metavar="KEY=VALUE", help="An option of the provider. Repeatable.")
     ] = None,
     executable: Annotated[
         str | None, Option(help="The command that runs livehist in a job. Default: this installation.")
@@ -98,7 +100,9 @@ def run_pool(
     ] = None,
 ) -> None:
     """Submit and cancel the jobs of the pool NAME as the queued work requires. Ctrl-C cancels them all."""
-    from livehist.membership.batch_jobs import BatchJobs
+    from livehist.deploy.files import lock_state_directory
+    from livehist.membership.batch_jobs import BatchJobs, build_job_name, create_provider
+    from livehist.membership.providers import JobTemplate
     from livehist.membership.scaler import Scaler
     from livehist.membership.scaling import ScalingPolicy
     from livehist.system.access_rules import get_user_cache_directory
@@ -106,22 +110,26 @@ def run_pool(
     if min_count > max_count:
         raise InvalidRequestError(f"--min {min_count} exceeds --max {max_count}")
     directory = (directory or get_user_cache_directory() / "pools" / name).absolute()
-    client.write_token(name, token_path := directory / "join-token")
-    (log_directory := directory / "jobs").mkdir(exist_ok=True)
-    command = [
-        *(shlex.split(executable) if executable else (sys.executable, "-P", "-m", "livehist")),
-        *("worker", "--slots", str(slots), "--join-token-file"),
-        token_path.name if provider == "htcondor" else str(token_path),  # HTCondor copies it to the job's directory.
-        *shlex.split(worker_options),
-    ]
+    if min_count == 0:  # Jobs then leave by themselves if this process is killed.
+        worker_options = f"--idle-timeout {idle_seconds + ORPHAN_TIMEOUT_SECONDS:g} {worker_options}"
+    default_executable = ["livehist"] if provider == "kubernetes" else [sys.executable, "-P", "-m", "livehist"]
+    command = shlex.split(executable) if executable else default_executable
+    command += ["worker", "--slots", str(slots), *shlex.split(worker_options), "--join-token-file"]
     options = parse_toml_assignments("--option", option or [])
-    jobs = BatchJobs(provider, f"livehist-{name}", command, slots, token_path, log_directory, options)
-    policy = ScalingPolicy(min_count, max_count, slots, target_seconds, idle_seconds)
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("livehist").setLevel(logging.INFO)
-    print_line(f"Scaling pool {name} from {min_count} to {max_count} jobs. Their logs are in {log_directory}")
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(signal_number) is not signal.SIG_IGN:  # As under nohup.
             signal.signal(signal_number, signal.default_int_handler)
-    with contextlib.suppress(KeyboardInterrupt):
+    with contextlib.suppress(KeyboardInterrupt), contextlib.ExitStack() as resources:
+        resources.enter_context(lock_state_directory(directory))
+        client.write_token(name, token_path := directory / "join-token")
+        (log_directory := directory / "jobs").mkdir(exist_ok=True)
+        template = JobTemplate(build_job_name(token_path), command, slots, token_path, log_directory, options)
+        jobs = BatchJobs(resources.enter_context(contextlib.closing(create_provider(provider, template))))
+        logs = "" if provider == "kubernetes" else f" Their logs are in {log_directory}"
+        print_line(f"Scaling pool {name} from {min_count} to {max_count} jobs, named {template.name}.{logs}")
+        if len(jobs):
+            print_line(f"Adopted {len(jobs)} jobs of an earlier `pool run`")
+        policy = ScalingPolicy(min_count, max_count, slots, target_seconds, idle_seconds)
         Scaler(jobs, policy, functools.partial(client.get_demand, name)).run()

@@ -1,92 +1,65 @@
-"""The batch jobs of one pool. Parsl's providers submit, list and cancel them."""
+"""The batch jobs of one pool."""
 
-import logging
+import hashlib
 import re
-import shlex
-from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, Literal
 
-from livehist.errors import InvalidRequestError, LivehistError
+from livehist.errors import LivehistError
+from livehist.membership.providers import JobTemplate, Provider, ProviderName
+from livehist.membership.token_file import read_token_file
 
-ProviderName = Literal["slurm", "htcondor", "kubernetes", "local"]
-
-DEFAULT_WALLTIME = "04:00:00"
-
-logger = logging.getLogger(__name__)
+_BOX_CHARACTERS = " │╭╮╰╯─"  # Around a usage error of the command line.
 
 
-def _create_provider(name: ProviderName, slot_count: int, token_path: Path, options: Mapping[str, Any]) -> Any:
+def build_job_name(token_path: Path) -> str:
+    """Return a name that differs between clusters, between pools, and between the directories of scalers."""
+    token = read_token_file(token_path)
+    digest = hashlib.sha256(f"{token.secret} {token_path}".encode(errors="replace")).hexdigest()
+    return f"livehist-{re.sub('[^a-z0-9]', '-', token.pool.lower())}-{digest[:8]}"
+
+
+def create_provider(name: ProviderName, template: JobTemplate) -> Provider:
+    extra = "kubernetes" if name == "kubernetes" else "batch"
     try:
-        from parsl import providers
-        from parsl.launchers import SimpleLauncher
+        if name == "kubernetes":
+            from livehist.membership.kubernetes_provider import KubernetesProvider
+
+            return KubernetesProvider(template)
+        from livehist.membership.parsl_provider import ParslProvider
     except ImportError as error:
-        raise LivehistError("`livehist pool run` needs Parsl: pip install 'livehist[batch]'") from error
-    script_options = {"launcher": SimpleLauncher()}  # The worker replaces the job's shell, and so gets its signals.
-    queue_options = {**script_options, "walltime": DEFAULT_WALLTIME}
-    condor_options = {"cores_per_slot": slot_count, "transfer_input_files": [str(token_path)]}
-    choices: dict[ProviderName, tuple[type, Mapping[str, Any]]] = {
-        "slurm": (providers.SlurmProvider, {**queue_options, "cores_per_node": slot_count, "exclusive": False}),
-        "htcondor": (providers.CondorProvider, {**queue_options, **condor_options}),
-        "kubernetes": (providers.KubernetesProvider, {"init_cpu": slot_count, "max_cpu": slot_count}),
-        "local": (providers.LocalProvider, script_options),
-    }
-    provider_class, defaults = choices[name]
-    if not re.fullmatch(r"\d+:\d+:\d+", str(walltime := options.get("walltime", DEFAULT_WALLTIME))):
-        raise InvalidRequestError(f"walltime={walltime!r} must be HOURS:MINUTES:SECONDS, such as 24:00:00 for one day")
-    try:
-        return provider_class(**{**defaults, **options})
-    except Exception as error:
-        raise InvalidRequestError(f"cannot create Parsl's {provider_class.__name__}: {error}") from error
+        raise LivehistError(f"--provider {name} needs {error.name}: pip install 'livehist[{extra}]'") from error
+    return ParslProvider(name, template)
+
+
+def _find_last_message(log: str) -> str:
+    return next(filter(None, (line.strip().strip(_BOX_CHARACTERS) for line in reversed(log.splitlines()))), "")
 
 
 class BatchJobs:
-    """Each job runs `command`. `log_directory` gets their scripts and logs. `options` are those of Parsl's class."""
+    """It begins with the jobs that a killed scaler has left."""
 
-    def __init__(
-        self,
-        provider_name: ProviderName,
-        job_name: str,
-        command: Sequence[str],
-        slot_count: int,
-        token_path: Path,
-        log_directory: Path,
-        options: Mapping[str, Any],
-    ) -> None:
-        self._provider = _create_provider(provider_name, slot_count, token_path, options)
-        self._provider.script_dir = str(log_directory)
-        self._job_name = job_name
-        self._command = f"exec {shlex.join(command)}"
-        self._is_running_by_id: dict[str, bool] = {}  # Of the unfinished jobs, the oldest first.
+    def __init__(self, provider: Provider) -> None:
+        self._provider = provider
+        self._is_running_by_id = dict.fromkeys(provider.adopt_jobs(), False)  # Of unfinished jobs, the oldest first.
 
     def __len__(self) -> int:
         return len(self._is_running_by_id)
 
     def submit_job(self) -> None:
-        try:
-            job_id = self._provider.submit(self._command, 1, self._job_name)
-        except Exception as error:  # Each provider has exceptions of its own.
-            raise LivehistError(f"cannot submit a job: {error}") from error
-        self._is_running_by_id[job_id] = False
+        self._is_running_by_id[self._provider.submit_job()] = False
 
     def cancel_jobs(self, count: int) -> None:
         """Pending jobs go first, and then the oldest, which are nearest to their time limit."""
         if job_ids := sorted(self._is_running_by_id, key=self._is_running_by_id.__getitem__)[:count]:
-            for job_id, is_cancelled in zip(job_ids, self._provider.cancel(job_ids), strict=True):
-                if is_cancelled:
-                    self._forget_job(job_id)
+            for job_id in self._provider.cancel_jobs(job_ids):
+                del self._is_running_by_id[job_id]
 
     def take_ended_jobs(self) -> list[str]:
         """Ask the batch system, and return a description of each job that has ended without being cancelled."""
-        job_ids, descriptions = list(self._is_running_by_id), []
-        for job_id, status in zip(job_ids, self._provider.status(job_ids) if job_ids else (), strict=True):
-            self._is_running_by_id[job_id] = status.state.name == "RUNNING"
-            if status.terminal:
-                last_line = (status.stderr_summary or "").strip().rpartition("\n")[2]
-                descriptions.append(f"job {job_id} has ended ({status.state.name.lower()}): {last_line}")
-                self._forget_job(job_id)
+        descriptions = []
+        for job_id, state in self._provider.take_states(list(self._is_running_by_id)).items() if len(self) else ():
+            self._is_running_by_id[job_id] = state.is_running
+            if state.outcome:
+                descriptions.append(f"job {job_id} has ended ({state.outcome}): {_find_last_message(state.log)}")
+                del self._is_running_by_id[job_id]
         return descriptions
-
-    def _forget_job(self, job_id: str) -> None:
-        del self._is_running_by_id[job_id]
-        self._provider.resources.pop(job_id, None)

@@ -1,5 +1,6 @@
 """The file that has everything a worker needs to join a pool."""
 
+import ssl
 from pathlib import Path
 from typing import Annotated
 
@@ -38,6 +39,13 @@ def write_token_file(path: Path, token: JoinToken) -> None:
 
 def read_token_file(path: Path) -> JoinToken:
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=JoinToken)
-    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        token = msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=JoinToken)
+        if token.authority:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=token.authority)
+        return token
+    except ssl.SSLError as error:
+        raise InvalidRequestError(
+            f"the authority in {path} is damaged; `livehist pool token` writes the file again"
+        ) from error
+    except (OSError, UnicodeError, msgspec.DecodeError, TypeError) as error:
         raise InvalidRequestError(f"cannot read {path} as a file of `livehist pool create`: {error}") from error

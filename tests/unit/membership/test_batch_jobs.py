@@ -1,9 +1,14 @@
 import pytest
 
 from livehist.errors import InvalidRequestError
-from livehist.membership.batch_jobs import BatchJobs
+from livehist.membership.providers import JobTemplate
 
 
-def test_walltime_with_days_is_refused_with_the_expected_format(tmp_path):
+def parse_walltime(text):
+    return JobTemplate("job", ["true"], 1, None, None, {"walltime": text}).get_walltime_seconds()
+
+
+def test_walltime_has_slurms_formats():
+    assert parse_walltime("1-01:00:30") == parse_walltime("25:00:30") == 90_030
     with pytest.raises(InvalidRequestError, match="HOURS:MINUTES:SECONDS"):
-        BatchJobs("slurm", "job", ["true"], 1, tmp_path / "token", tmp_path, {"walltime": "1-00:00:00"})
+        parse_walltime("90")
