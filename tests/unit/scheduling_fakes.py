@@ -65,7 +65,8 @@ class FakeChild:
                 case Send(self.uplink.name, Directive() as directive):
                     self.uplink.accept_directive(directive, now)
                     job_directive = directive.job_directives.get("job", job_directive)
-        self.assigned.update(chunk.index for assignment in job_directive.assignments for chunk in assignment.chunks)
+        for assignment in job_directive.assignments:
+            self.assigned |= assignment.compute_indexes()
         return job_directive
 
 

@@ -25,6 +25,11 @@ class DirectiveBudget:
         return self._byte_count >= MAX_UNACKNOWLEDGED_BYTES
 
     @property
+    def max_assignment_bytes(self) -> int:
+        """Half of the free bytes. The other half remains for other jobs."""
+        return (MAX_UNACKNOWLEDGED_BYTES - self._byte_count) // 2
+
+    @property
     def max_transfer_seconds(self) -> float:
         return self._byte_count / MIN_BYTES_PER_SECOND
 
@@ -39,11 +44,11 @@ class DirectiveBudget:
     def select_chunks(
         self, sequence: int, indexes: Sequence[int], build_chunks: Callable[[Sequence[int]], list[Chunk]]
     ) -> list[Chunk]:
-        """Charge and return the first chunks of `indexes`: at least one, and otherwise half of the free bytes at most.
+        """Charge and return the first chunks of `indexes`: at least one, and otherwise `max_assignment_bytes` at most.
 
-        The other half remains for other jobs. Chunks are built in growing slices, since large ones are costly.
+        Chunks are built in growing slices, since large ones are costly.
         """
-        max_bytes = (MAX_UNACKNOWLEDGED_BYTES - self._byte_count) // 2
+        max_bytes = self.max_assignment_bytes
         selected: list[Chunk] = []
         total_bytes, length = 0, _FIRST_SLICE_LENGTH
         while chunks := build_chunks(indexes[len(selected) : len(selected) + length]):

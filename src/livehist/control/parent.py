@@ -32,7 +32,7 @@ MAX_TICK_GAP_SECONDS = 0.5  # A longer gap means that the parent was stalled, wh
 MIN_REPORT_INTERVAL_SECONDS = 0.2  # These two limit only reports of mere progress.
 MAX_REPORTS_PER_SECOND = 250  # From all children.
 ROUND_TRIP_SAMPLE_COUNT = 8
-MAX_PRIORITIES_PER_SECOND = 2000  # To one child that holds more than the next number of jobs.
+MAX_PRIORITIES_PER_SECOND = 200  # To one child that holds more than the next number of jobs.
 MAX_REPEATED_PRIORITIES = 50
 
 
@@ -157,6 +157,9 @@ class Parent(ABC, Generic[J]):
 
     def end_job(self, job_id: str) -> None:
         if job := self.jobs.pop(job_id, None):
+            for child in self.children.values():
+                if job_id in child.report.job_reports:
+                    child.ended_job_ids.add(job_id)
             for name in job.ledger.holders:
                 self.children[name].job_ids.pop(job_id, None)
                 self.children[name].ended_job_ids.add(job_id)
@@ -176,8 +179,8 @@ class Parent(ABC, Generic[J]):
                 child.awaited_sequence, child.awaited_since = self._sequence, now
             directive.job_directives = self._take_job_directives(child)
             directive.priorities = self._select_priorities(child, directive, now)
-            ended_job_ids = child.ended_job_ids.union(child.report.job_reports.keys() - self.jobs.keys())
-            directive.ended_job_ids = sorted(ended_job_ids.union(child.report.executor_job_ids).difference(self.jobs))
+            ended_job_ids = child.ended_job_ids.union(child.report.executor_job_ids)
+            directive.ended_job_ids = sorted(ended_job_ids.difference(self.jobs))
             child.ended_job_ids.clear()
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
             commands.append(Send(child.report.address, directive))
@@ -249,7 +252,7 @@ class Parent(ABC, Generic[J]):
         if job_directive.job is None and not (job_report and job_report.backlog):
             child.budget.charge_bytes(self._sequence, len(encode(job.spec)))
             job_directive.job = job.spec
-        job.ledger.assign_chunks(child.name, BitMap([chunk.index for chunk in assignment.chunks]), self._sequence)
+        job.ledger.assign_chunks(child.name, assignment.compute_indexes(), self._sequence)
         child.job_ids[job.spec.id] = None
         job_directive.assignments.append(assignment)
         self._schedule_directive(child.name)
@@ -279,7 +282,10 @@ class Parent(ABC, Generic[J]):
             job_ids = filter(child.job_ids.__contains__, directive.job_directives)
         else:
             child.priorities_due_at = now + len(child.job_ids) / MAX_PRIORITIES_PER_SECOND
-        return {job_id: self.jobs[job_id].priority for job_id in job_ids}
+        return {job_id: self._get_child_priority(self.jobs[job_id]) for job_id in job_ids}
+
+    def _get_child_priority(self, job: J) -> float:
+        return job.priority
 
     def _take_job_directives(self, child: Child) -> dict[str, JobDirective]:
         job_directives = self._job_directives.pop(child.name, {})
@@ -305,6 +311,8 @@ class Parent(ABC, Generic[J]):
                 child.dirty_job_ids[job_id] = None
                 with self.isolate_errors(job_id):
                     self._reconcile(child, job, child.report.job_reports.get(job_id) or JobReport(), now)
+            elif job_id in child.report.job_reports:
+                child.ended_job_ids.add(job_id)
 
     def _reconcile(self, child: Child, job: J, job_report: JobReport, now: float) -> None:
         job_id = job.spec.id

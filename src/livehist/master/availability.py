@@ -12,7 +12,7 @@ from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.environment.profile import explain_unmatched_query
-from livehist.master.topology import Topology, sum_slots_by_profile
+from livehist.master.topology import Locations, Topology, sum_slots_by_profile
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.failures import explain_missing_chunk
 from livehist.model.files import FileRecord, is_url
@@ -158,7 +158,10 @@ class Availability:
             return
         chunks, chunks_by_replica = self._select_changed_chunks(roots)
         previous_replicas = self._reachable_replicas.intersection(chunks_by_replica)
-        blocked = (self.blocked | chunks) - self._locate_chunks(topology.sites, chunks, chunks_by_replica)
+        if roots is None and not (self._failed_chunks or self.abandoned or self._slow_roots_by_site):
+            blocked = (self.blocked | chunks) - self._locate_like_other_jobs(topology)
+        else:
+            blocked = (self.blocked | chunks) - self._locate_chunks(topology.sites, chunks, chunks_by_replica)
         affected = blocked - self.blocked
         for replica in previous_replicas - self._reachable_replicas:
             affected |= blocked & chunks_by_replica[replica]
@@ -185,6 +188,11 @@ class Availability:
         self._final_failure_counts.clear()
         self._start_retry(now)
         return False
+
+    def select_unrestricted_chunks(self, chunks: BitMap) -> BitMap:
+        """Return those of `chunks` that `list_usable_chunks` leaves all their replicas, as no read has failed."""
+        slow_roots = itertools.chain(*self._slow_roots_by_site.values())
+        return chunks.difference(self._failed_chunks, *filter(None, map(self._plan.chunks_by_replica.get, slow_roots)))
 
     def list_usable_chunks(self, indexes: Sequence[int], site: str) -> list[Chunk]:
         """Return the chunks for a grant to `site`: without cluster boundaries, and without failed and slow replicas."""
@@ -272,6 +280,20 @@ class Availability:
             return self._plan.all_chunks, all_by_replica
         replicas = {replica for chunk in self._plan.build_chunks(chunks) for replica in chunk.file.replicas}
         return chunks, {replica: all_by_replica[replica] & chunks for replica in replicas}
+
+    def _locate_like_other_jobs(self, topology: Topology) -> BitMap:
+        """Like `_locate_chunks` for all chunks of a job without failures. Its result serves every job of the plan."""
+        plan, entry = self._plan, topology.locations.get(self._plan)
+        if entry is None or entry[:2] != (topology.version, self._profile):
+            readable = self._locate_chunks(topology.sites, plan.all_chunks, plan.chunks_by_replica)
+            replicas = frozenset(self._reachable_replicas)
+            locations = Locations(readable, dict(self.local_by_site), replicas, self.profile_error)
+            topology.locations[plan] = topology.version, self._profile, locations
+            return readable
+        self.readable, local_by_site, replicas, self.profile_error = entry[2]
+        self.local_by_site, self.excluded_by_site = dict(local_by_site), {name: BitMap() for name in local_by_site}
+        self._reachable_replicas, self.usable_by_replica = set(replicas), dict(plan.chunks_by_replica)
+        return self.readable
 
     def _locate_chunks(
         self, sites: Mapping[str, Child], chunks: BitMap, chunks_by_replica: dict[str, BitMap]

@@ -1,10 +1,13 @@
 """The master's scheduling state for one job."""
 
+import copy
 import math
 from collections.abc import Hashable
+from weakref import WeakKeyDictionary
 
 from pyroaring import BitMap
 
+from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.master.availability import Availability
 from livehist.master.job_times import JobTimes
 from livehist.master.startup_errors import StartupErrors
@@ -12,12 +15,18 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.plan_rows import MAX_CHUNK_COUNT
 from livehist.model.queries import Job, Usage
 from livehist.model.subchunks import Division, find_division, select_descendants, select_subchunks
+from livehist.scheduling.chunk_table import ChunkTable
 from livehist.scheduling.deliveries import DeliveryTimes
 from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.replicas import ReplicaBalancer
 
+MAX_UNSAMPLED_SECONDS = 7.5
+MAX_CACHED_RECORD_BYTES = 1000  # Larger records consist of cluster boundaries, which a site does not need.
+
 _EMPTY_PLAN = ChunkPlan({})
+_ALL_CHUNKS = BitMap(range(MAX_CHUNK_COUNT))
+_TABLES = WeakKeyDictionary[ChunkPlan, ChunkTable]()
 
 
 class ClusterJob(PlannedJob):
@@ -33,7 +42,7 @@ class ClusterJob(PlannedJob):
         self.query_name = query_name
         self.plan = _EMPTY_PLAN
         self.usage = usage
-        chunks, self._saved_subchunks = BitMap(range(MAX_CHUNK_COUNT)), select_subchunks(saved | (selected or saved))
+        chunks, self._saved_subchunks = _ALL_CHUNKS.copy(), select_subchunks(saved | (selected or saved))
         self._selected = selected
         find_division(chunks, self._saved_subchunks).replace_chunks(chunks)
         self.ledger.add_chunks(chunks - saved)
@@ -44,6 +53,7 @@ class ClusterJob(PlannedJob):
         self.times = JobTimes()
         self.recorded_stages: set[str] = set()
         self.saved_at = -math.inf  # When its submission became durable.
+        self.delivered_at = -math.inf  # Of its last batch, or else its start.
         self.finish_seconds = math.inf  # Until its last chunk ends, according to the latest plan.
         self.unloggable_since = math.inf  # No site with workers has been able to log a batch since then.
         self.startup_errors = StartupErrors()
@@ -72,6 +82,12 @@ class ClusterJob(PlannedJob):
     def has_all_readable_batches(self) -> bool:
         return (self.ledger.owned - self.ledger.received).issubset(self.availability.blocked)
 
+    def awaits_turn_end(self, now: float) -> bool:
+        """Return whether it needs no flush order, since a site flushes small outputs when the job's turn ends."""
+        is_recent = self.has_turn and now < self.delivered_at + MAX_UNSAMPLED_SECONDS
+        is_small = self.estimator.partial_bytes < SMALL_PARTIAL_BYTES
+        return is_recent and is_small and bool(self.ledger.pending) and not self.is_ending
+
     def may_time_out(self, now: float) -> bool:
         return now - self.saved_at >= self.spec.options.unavailable_timeout
 
@@ -79,6 +95,13 @@ class ClusterJob(PlannedJob):
         """Return, by reason, the unfinished chunks that wait for a readable replica."""
         unfinished = self.ledger.owned - self.ledger.claimed - self.ledger.received
         return self.availability.explain_missing((unfinished & self.availability.blocked) - self.availability.skipped)
+
+    def select_cacheable_chunks(self, chunks: BitMap) -> BitMap:
+        """Return those of `chunks` that a grant can take from the plan as they are."""
+        if self.plan.mean_record_bytes > MAX_CACHED_RECORD_BYTES:
+            return BitMap()
+        chunks = self.availability.select_unrestricted_chunks(chunks - select_subchunks(chunks))
+        return chunks - self.costs.select_costly_chunks(self.plan, chunks)
 
     def set_plan(self, plan: ChunkPlan) -> None:
         """The job's own `plan` then has every subchunk that is saved or that a site has reported."""
@@ -89,7 +112,10 @@ class ClusterJob(PlannedJob):
                 self.plan.all_chunks - select_descendants(self.plan.all_chunks, self._selected)
             )
         self.ledger.remove_chunks(self.ledger.owned - self.plan.all_chunks)
-        self.table.set_event_counts(plan.compute_event_counts())
+        if plan not in _TABLES:
+            _TABLES[plan] = ChunkTable()
+            _TABLES[plan].set_event_counts(plan.compute_event_counts())
+        self.table = copy.copy(_TABLES[plan])
 
     def _apply_division(self, division: Division) -> None:
         super()._apply_division(division)

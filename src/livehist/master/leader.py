@@ -329,24 +329,25 @@ class Leader:
         if now < self._next_tick_at:
             return
         self._next_tick_at = now + min(len(machine.jobs) / MAX_TICKED_JOBS_PER_SECOND, MAX_TICK_SECONDS) - TICK_SECONDS
-        for job_id, schedule in machine.flush_schedules.items():
+        schedules = machine.select_flush_schedules(now)
+        for job_id, schedule in schedules.items():
             schedule.backlog_bytes = self._get_committer(job_id).backlog_bytes
             schedule.needs_large_samples = self._get_committer(job_id).needs_batches(now)
             schedule.is_watched = now < self._get_committer(job_id).query.watched_until
-        space_epochs(machine.flush_schedules.values())
+        space_epochs(schedules.values())
         if len(self._settings.master_addresses) > 1:
-            shorten_sample_intervals(machine.flush_schedules.values())
+            shorten_sample_intervals(schedules.values())
         while self._derived.awaited_query_ids:
             if committer := self._runner.committers.get(self._derived.awaited_query_ids.pop()):
                 committer.request_save()
-        machine.tick(now)
+        machine.tick(now, schedules)
         self._execute_commands()
         sites = machine.children.values()
         member_changes = machine.take_member_changes()
         if roots := [root for change in member_changes if change.current for root in change.current.roots]:
             self.tasks.spawn(self.catalog.remember_roots(roots))
         busy_slot_count = sum(site.report.busy_slot_count for site in sites)
-        in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in machine.flush_schedules.values())
+        in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in schedules.values())
         metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, in_flight_bytes)
         metrics.QUERIES.labels(Status.RUNNING).set(len(self._runner.committers))
         metrics.QUERIES.labels(Status.QUEUED).set(self._runner.admission.count_queued())

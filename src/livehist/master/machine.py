@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from livehist.control.chunk_cache import ChunkCacheMirror
 from livehist.control.commands import Send
 from livehist.control.job_errors import describe_job_error
 from livehist.control.parent import Child, Parent
@@ -91,6 +92,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._balancing_budget = BalancingBudget()
         self._grants = GrantSizer()
         self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
+        self._chunk_caches: dict[str, ChunkCacheMirror] = {}  # By site.
         self._queues = JobQueues()
         self._sampled_times: defaultdict[str, float] = defaultdict(float)
         self._history = CostHistory()
@@ -122,6 +124,7 @@ class MasterMachine(Parent[ClusterJob]):
     def _add_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
         self._job_counts[job.spec.user] += 1
+        job.delivered_at = now
         if self._sites_without_report:
             self._record_stage(job, f"waiting for the sites to attach to the new leader {self._address}")
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
@@ -153,18 +156,27 @@ class MasterMachine(Parent[ClusterJob]):
             self._planner.remove_job(job)
             if job.usage.read_bytes and not job.unfinished_count:
                 self._history.read_bytes[job.input_key] = job.usage.read_bytes
-            self._job_counts -= Counter([job.spec.user])
+            self._job_counts[job.spec.user] -= 1
+            if not self._job_counts[job.spec.user]:
+                del self._job_counts[job.spec.user]
         super().end_job(job_id)
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
         if not super().accept_delivery(job_id, sender, coverage):
             return False
         self.jobs[job_id].deliveries.record_delivery(sender)
+        self.jobs[job_id].delivered_at = self._ticked_at
         self.flush_schedules[job_id].record_batch(sender)
         return True
 
-    def tick(self, now: float) -> None:
-        for job in self.jobs.values():
+    def select_flush_schedules(self, now: float) -> dict[str, FlushSchedule]:
+        """Return those that may have to order a flush now, by job ID."""
+        return {key: self.flush_schedules[key] for key, job in self.jobs.items() if not job.awaits_turn_end(now)}
+
+    def tick(self, now: float, schedules: dict[str, FlushSchedule] | None = None) -> None:
+        """`schedules` is the result of `select_flush_schedules`, if the caller has it."""
+        schedules = self.select_flush_schedules(now) if schedules is None else schedules
+        for job in map(self.jobs.__getitem__, schedules):
             if not job.unfinished_count:
                 job.times.record_waiting(WaitReason.FLUSH, max(0.0, now - self._ticked_at))
         self._remove_silent_children(now)
@@ -173,11 +185,11 @@ class MasterMachine(Parent[ClusterJob]):
             self._sites_without_report.clear()
         self._start_due_jobs(now)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
-        self._grants.update_shares(self.children, self.jobs, now)
+        self._grants.update_shares(self.children, self.jobs.values(), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         silent_sites = {name for name, site in self.children.items() if not site.is_responsive(now)}
-        for job_id, schedule in self.flush_schedules.items():
+        for job_id, schedule in schedules.items():
             with self.isolate_errors(job_id):
                 schedule.tick(len(self.jobs), now, silent_sites)
                 self._send_flush_orders(job_id)
@@ -218,6 +230,9 @@ class MasterMachine(Parent[ClusterJob]):
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
         self._sites_without_report.discard(child.name)
         self._unattached_sites.discard(child.name)
+        if child.report.is_snapshot:
+            prefix = f"{self.incarnation}/{child.report.sequence}/{self._sequence}"
+            self._chunk_caches[child.name] = ChunkCacheMirror(prefix)
         for events in job_events:
             with self.isolate_errors(events.job_id):
                 self._apply_events(self.jobs[events.job_id], child, events, now)
@@ -227,6 +242,9 @@ class MasterMachine(Parent[ClusterJob]):
                 self._grant_chunks(job, now, None if job.recalled else child.name)  # Recalled chunks go elsewhere.
                 self.flush_schedules[job.spec.id].update_orders(now)
                 self._send_flush_orders(job.spec.id)
+
+    def _get_child_priority(self, job: ClusterJob) -> float:
+        return job.site_priority
 
     def _send_flush_orders(self, job_id: str) -> None:
         for name in self.flush_schedules[job_id].take_sites_to_notify():
@@ -250,7 +268,10 @@ class MasterMachine(Parent[ClusterJob]):
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
+            is_first = not job.estimator.has_samples
             job.estimator.add_sample(site.name, site.slot_count, events)
+            if is_first:  # It may only have seemed short.
+                job.priority = min(job.priority, self._priorities.compute_priority(job))
             job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
         elif events.failures and not job.estimator.estimate.is_measured:
             job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
@@ -333,19 +354,11 @@ class MasterMachine(Parent[ClusterJob]):
         self._grant_chunks(job, now)
 
     def _grant_chunks(self, job: ClusterJob, now: float, only_site: str | None = None) -> None:
-        """A site gets its next grant once it has acknowledged the previous one."""
-        names = job.planned if only_site is None else [only_site]
-        for name in [name for name in names if job.planned[name].intersect(job.ledger.pending)]:
-            site, holder = self.children.get(name), job.ledger.holders.get(name)
-            if (
-                site is None
-                or not site.is_responsive(now)
-                or site.budget.is_exhausted
-                or (holder and holder.unconfirmed)
-            ):
-                continue
-            limits = self._grants.compute_limits(job, site, len(self._job_directives.get(name, ())))
-            if (count := count_grant_chunks(job, name, limits)) and self._prepare_job(job, now):
+        for site in self._grants.select_sites(job, self.children, now, only_site):
+            limits = self._grants.compute_limits(job, site, len(self._job_directives.get(site.name, ())))
+            if (count := count_grant_chunks(job, site.name, limits)) and self._prepare_job(job, now):
+                self._grants.record_grant(job, site, now)
+                job.has_turn = limits.is_turn
                 self._grant_planned_chunks(job, site, count)
 
     def _grant_planned_chunks(self, job: ClusterJob, site: Child, count: int) -> None:
@@ -368,20 +381,31 @@ class MasterMachine(Parent[ClusterJob]):
     ) -> None:
         self._record_stage(job, "first grant")
         remote = chunks - job.availability.local_by_site[site.name]
-        build_chunks = functools.partial(job.availability.list_usable_chunks, site=site.name)
         for part in filter(None, (chunks - remote, remote)):
             if site.budget.is_exhausted:
                 return
-            usable = site.budget.select_chunks(self._sequence, part.to_array(), build_chunks)
             grant = Assignment(
-                usable, is_cross_site=part is remote, is_speculative=is_speculative, is_concentrated=is_concentrated
+                [], is_cross_site=part is remote, is_speculative=is_speculative, is_concentrated=is_concentrated
             )
-            if grant.is_cross_site:
-                grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
-            grant.cost_factors = job.costs.select_cost_factors(usable)
-            if grant.cost_factors:
-                job.table.add_chunks(usable, grant.cost_factors)
+            grant.is_turn = job.has_turn
+            cacheable = BitMap() if grant.is_cross_site else job.select_cacheable_chunks(part)
+            if part := part - cacheable:
+                self._add_explicit_chunks(grant, job, site, part)
+            if cacheable:
+                cache = self._chunk_caches[site.name]
+                grant.references = cache.build_references(job.plan, cacheable, site.budget.max_assignment_bytes)
+                if grant.references.added is not None:
+                    site.budget.charge_bytes(self._sequence, len(grant.references.added.records))
             self._assign(site, job, grant)
+
+    def _add_explicit_chunks(self, grant: Assignment, job: ClusterJob, site: Child, chunks: BitMap) -> None:
+        build_chunks = functools.partial(job.availability.list_usable_chunks, site=site.name)
+        grant.chunks = usable = site.budget.select_chunks(self._sequence, chunks.to_array(), build_chunks)
+        if grant.is_cross_site:
+            grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
+        grant.cost_factors = job.costs.select_cost_factors(usable)
+        if grant.cost_factors:
+            job.table.add_chunks(usable, grant.cost_factors)
 
     def _select_source(self, grant: Assignment, job: ClusterJob, chunk: Chunk) -> Chunk:
         """Narrow `chunk` to one replica at another site, and add that replica's file service to `grant`."""

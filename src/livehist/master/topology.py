@@ -4,8 +4,12 @@ import itertools
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from pyroaring import BitMap
 
 from livehist.control.parent import Child
+from livehist.model.chunks import ChunkPlan
 from livehist.model.members import Member
 
 MAX_LOGGED_ROOTS = 1000
@@ -23,12 +27,23 @@ def sum_slots_by_profile(sites: Iterable[Child]) -> Counter[str]:
     return sum((site.capacity.slots_by_profile for site in sites), Counter[str]())
 
 
+class Locations(NamedTuple):
+    """The fields of an `Availability` for a job without failures. Jobs share its bitmaps."""
+
+    readable: BitMap
+    local_by_site: dict[str, BitMap]
+    reachable_replicas: frozenset[str]
+    profile_error: str
+
+
 class Topology:
     """`version` counts those changes. `sites` is the state machine's live table of attached sites."""
 
     def __init__(self, sites: Mapping[str, Child]) -> None:
         self.sites = sites
         self.version = 0
+        # By plan: the `version` and the numeric profile for which its chunks were last located, and the result.
+        self.locations = WeakKeyDictionary[ChunkPlan, tuple[int, str, Locations]]()
         self._roots: deque[str] = deque(maxlen=MAX_LOGGED_ROOTS)  # One for each of the latest versions.
 
     def count_workers(self) -> int:

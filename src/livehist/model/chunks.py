@@ -6,6 +6,7 @@ import contextlib
 import copy
 import functools
 import itertools
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from operator import itemgetter
@@ -271,7 +272,7 @@ class ChunkPlan:
     With `join_files`, a chunk may have several small files.
 
     A query waits for its plan, so the plan is a table, and `Chunk` objects are created on demand. Its methods
-    also accept the indexes of subchunks. Unless it `has_plain_records`, a chunk needs only a part of its file's record.
+    also accept the indexes of subchunks. Its divided copies have the same `identity`.
     """
 
     def __init__(
@@ -291,6 +292,7 @@ class ChunkPlan:
         }
         self.shared_files = find_shared_table_files(tables)  # Includes those of which no entry is read.
         self.dataset_sizes = {name: table.stored.event_count for name, table in tables.items()}  # Without the limits.
+        self.identity = object()
         self._datasets: list[DatasetProperties] = []
         self._tables: list[FileTable] = []
         parts, chunk_count = [(np.empty((0, 4), np.int64), np.empty(0, np.uint8), np.empty(0))], 0
@@ -328,8 +330,22 @@ class ChunkPlan:
         self._flags[candidates[np.unique(self._dataset_numbers[candidates], return_index=True)[1]]] |= IS_PROBED
 
     @cached_property
-    def has_plain_records(self) -> bool:
-        return not any((table.flags & (HAS_ENTRIES | HAS_FRIENDS)).any() for table in self._tables)
+    def mean_record_bytes(self) -> float:
+        """Infinite if some files have friends or selected entries, of which a chunk needs only a part."""
+        if any((table.flags & (HAS_ENTRIES | HAS_FRIENDS)).any() for table in self._tables):
+            return math.inf
+        return sum(len(table.stored.records) for table in self._tables) / max(1, sum(map(len, self._tables)))
+
+    @cached_property
+    def _name_hashes(self) -> NDArray[np.uint64]:
+        offsets = np.cumsum([0, *map(len, self._tables)])
+        hashes = np.concatenate([table.name_hashes for table in self._tables])
+        return hashes.take(offsets[self._dataset_numbers] + self._rows[:, 0])
+
+    def select_by_name(self, chunks: BitMap, name_hashes: NDArray[np.uint64]) -> BitMap:
+        """Return those of `chunks` whose file has one of the `name_hashes`. See `hash_name`."""
+        indexes = to_array(chunks)
+        return to_bitmap(indexes[np.isin(self._name_hashes[indexes & PLAN_INDEX_MASK], name_hashes)])
 
     @cached_property
     def chunks_by_replica(self) -> dict[str, BitMap]:

@@ -118,11 +118,15 @@ def decode_records(content: bytes) -> list[FileRecord]:
     return _LIST_DECODER.decode(content)
 
 
+def hash_name(name: str) -> int:
+    """Stored coverage depends on this function."""
+    return int.from_bytes(hashlib.blake2s(name.encode(), digest_size=8).digest())
+
+
 def _build_row(file: FileRecord) -> tuple[int, int, int, int]:
-    """Stored coverage depends on the hash of the name."""
-    name_hash = int.from_bytes(hashlib.blake2s(file.name.encode(), digest_size=8).digest())
     flags = (HAS_NO_ENTRIES if file.entries == NO_ENTRIES else HAS_ENTRIES) if file.entries else 0
-    return name_hash, file.entry_count, zlib.crc32(file.fingerprint), flags | (HAS_FRIENDS if file.friends else 0)
+    flags |= HAS_FRIENDS if file.friends else 0
+    return hash_name(file.name), file.entry_count, zlib.crc32(file.fingerprint), flags
 
 
 def _to_buffer(items: Iterable[Any], dtype: Any) -> memoryview:

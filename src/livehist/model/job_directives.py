@@ -3,8 +3,16 @@
 from msgspec import Struct
 from pyroaring import BitMap
 
-from livehist.model.chunks import Chunk
+from livehist.model.chunks import Chunk, PlanSlice
 from livehist.model.queries import Job
+
+
+class ChunkReferences(Struct, array_like=True):
+    """The chunks `indexes` of one entry of a site's `ChunkCache`. `added` are those that the entry lacks."""
+
+    entry_id: str
+    indexes: BitMap
+    added: PlanSlice | None = None
 
 
 class Assignment(Struct, array_like=True):
@@ -16,6 +24,12 @@ class Assignment(Struct, array_like=True):
     is_speculative: bool = False
     cost_factors: dict[str, float] = {}  # See `JobEvents`.
     is_concentrated: bool = False  # A grant has whole packets for a few storage roots, and later ones have the others.
+    is_turn: bool = False  # The job's next grant follows the end of this one. See `SiteRotation`.
+    references: ChunkReferences | None = None  # Further chunks of a grant.
+
+    def compute_indexes(self) -> BitMap:
+        indexes = BitMap([chunk.index for chunk in self.chunks])
+        return indexes if self.references is None else indexes | self.references.indexes
 
 
 class Estimate(Struct, frozen=True, array_like=True):

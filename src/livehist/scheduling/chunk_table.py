@@ -29,10 +29,11 @@ class ChunkTable:
         self._affinity_keys = np.zeros(0, np.uint32)
 
     def set_event_counts(self, event_counts: NDArray[np.int64]) -> None:
-        """Describe all chunks of a plan."""
+        """Describe all chunks of a plan. Shallow copies of the table then share its arrays until they change them."""
         indexes = np.arange(len(event_counts))
         self._set_rows(indexes, event_counts, 1.0, event_counts)  # Unlike an index, that key is equal in all plans.
         self.mean_weight = float(self._weights.sum()) / max(1, len(indexes))
+        self._weights.flags.writeable = False
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
         self._set_rows(
@@ -83,6 +84,8 @@ class ChunkTable:
         if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._weights)) > 0:
             padding = (0, max(missing_count, len(self._weights) // 2))
             self._weights, self._affinity_keys = np.pad(self._weights, padding), np.pad(self._affinity_keys, padding)
+        if not self._weights.flags.writeable:
+            self._weights, self._affinity_keys = self._weights.copy(), self._affinity_keys.copy()
         self._weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
         self._affinity_keys[indexes] = keys
 

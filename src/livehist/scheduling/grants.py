@@ -1,7 +1,8 @@
 """Flow control for grants: how many of the chunks that are planned for a site it gets now."""
 
 import math
-from collections.abc import Mapping
+from collections import defaultdict
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from pyroaring import BitMap
@@ -10,6 +11,7 @@ from livehist.control.parent import Child
 from livehist.scheduling import constants
 from livehist.scheduling.estimator import DEFAULT_ESTIMATE
 from livehist.scheduling.job import PlannedJob
+from livehist.scheduling.site_rotation import SiteRotation
 
 MAX_UNFINISHED_CHUNKS = 150_000  # Per site. It bounds a sub-master's memory.
 LOOKAHEAD_CHUNKS = 20_000  # Per site. They let it start non-local reads long before a worker runs out of chunks.
@@ -22,6 +24,10 @@ MIN_GRANT_CHUNKS = 150
 MAX_GRANT_CHUNKS = 10_000
 ROUND_TRIPS_PER_GRANT = 1.5
 SHARE_INTERVAL_SECONDS = 0.25
+MAX_SHARES_PER_SECOND = 500  # Bounds the leader's CPU time, like the next.
+MAX_TURNS_PER_SECOND = 150  # Of all confined jobs. Each turn ends with a view.
+MIN_TURN_SECONDS = 4.0
+FIRST_TURN_CHUNKS = 8  # They show the job's cost.
 
 
 class GrantLimits(NamedTuple):
@@ -29,6 +35,7 @@ class GrantLimits(NamedTuple):
 
     window: int
     max_count: int
+    is_turn: bool = False
 
 
 class GrantSizer:
@@ -36,28 +43,63 @@ class GrantSizer:
 
     def __init__(self) -> None:
         # By site: the sum of its jobs' priorities, each times the fraction of the slots that it can use.
-        self._demands: dict[str, float] = {}
+        self._demands: defaultdict[str, float] = defaultdict(float)
         self._unknown_jobs: set[PlannedJob] = set()
+        self._rotation = SiteRotation()
+        self._turn_seconds = MIN_TURN_SECONDS
         self._updated_at = -math.inf
 
-    def update_shares(self, sites: Mapping[str, Child], jobs: Mapping[str, PlannedJob], now: float) -> None:
-        if now >= self._updated_at + SHARE_INTERVAL_SECONDS:
-            self._updated_at = now
-            self._unknown_jobs = {job for job in jobs.values() if job.ledger.holders and not _has_known_cost(job)}
-            demands = {job_id: (_limit_priority(job), job.unfinished_count) for job_id, job in jobs.items()}
-            self._demands = {
-                name: sum(
-                    priority * min(1.0, count / max(1, site.slot_count))
-                    for priority, count in map(demands.__getitem__, site.job_ids)
-                )
-                for name, site in sites.items()
-            }
+    def update_shares(self, sites: Mapping[str, Child], jobs: Collection[PlannedJob], now: float) -> None:
+        if now < self._updated_at + max(SHARE_INTERVAL_SECONDS, len(jobs) / MAX_SHARES_PER_SECOND):
+            return
+        self._updated_at = now
+        self._turn_seconds = min(max(MIN_TURN_SECONDS, len(jobs) / MAX_TURNS_PER_SECOND), WINDOW_SECONDS)
+        self._unknown_jobs = {job for job in jobs if job.ledger.holders and not _has_known_cost(job)}
+        self._rotation.update_jobs(jobs, sum(site.slot_count for site in sites.values()))
+        self._demands.clear()
+        for job in jobs:
+            is_confined = self._is_confined(job)
+            job.has_turn &= is_confined
+            names = [name for name in job.ledger.holders if not is_confined or job.is_working(name)]
+            job.confinement_factor = max(1.0, len(job.planned) / max(1, len(names))) if is_confined else 1.0
+            for name in names:
+                self._demands[name] += _compute_demand(job, sites[name])
+
+    def select_sites(
+        self, job: PlannedJob, sites: Mapping[str, Child], now: float, only_site: str | None = None
+    ) -> list[Child]:
+        """Return the sites that may get a grant of `job`. Each must have acknowledged the previous one."""
+        if (is_confined := self._is_confined(job)) and not self._rotation.may_grant(job, sites.values(), now):
+            return []
+        ready = {
+            name: site
+            for name in (job.planned if is_confined or only_site is None else [only_site])
+            if job.planned[name].intersect(job.ledger.pending) and (site := sites.get(name))
+            if site.is_responsive(now) and not site.budget.is_exhausted
+            if name not in job.ledger.holders or not job.ledger.holders[name].unconfirmed
+        }
+        if not is_confined:
+            return list(ready.values())
+        return [
+            ready[name]
+            for name in self._rotation.select_sites(job, ready, self._demands, not _has_known_cost(job), now)
+        ]
+
+    def record_grant(self, job: PlannedJob, site: Child, now: float) -> None:
+        """Call this before the chunks are assigned."""
+        if self._is_confined(job) and not job.is_working(site.name):
+            job.confinement_factor = len(job.planned) / (1 + sum(map(job.is_working, job.ledger.holders)))
+            self._demands[site.name] += _compute_demand(job, site)
+        self._rotation.record_grant(job, site.name, now)
+
+    def _is_confined(self, job: PlannedJob) -> bool:
+        return self._rotation.is_confined(job, 0 if _has_known_cost(job) else len(self._unknown_jobs))
 
     def compute_limits(self, job: PlannedJob, site: Child, granted_job_count: int) -> GrantLimits:
         """`granted_job_count` other jobs have a part in the site's next directive."""
         job_count = len(site.job_ids) + (job.spec.id not in site.job_ids)
         if _has_known_cost(job):
-            share = _limit_priority(job) / max(_limit_priority(job), self._demands.get(site.name, 0.0))
+            share = _limit_priority(job) / max(_limit_priority(job), self._demands[site.name])
             rate = site.slot_count / (job.table.mean_weight * job.estimator.estimate_rate(site.name))
         else:  # It only seems short. In a burst, most such jobs are long, and need few chunks for a long time.
             self._unknown_jobs.add(job)
@@ -66,6 +108,9 @@ class GrantSizer:
                 0.0,
                 max(job_count, LOOKAHEAD_JOB_COUNT * (len(self._unknown_jobs) - 1)),
             )
+        if self._is_confined(job) and (not rate or self._rotation.is_full(site)):
+            turn_count = share * rate * self._turn_seconds if rate else FIRST_TURN_CHUNKS
+            return GrantLimits(min(math.ceil(turn_count), MAX_GRANT_CHUNKS), MAX_GRANT_CHUNKS, is_turn=True)
         window = share * min(site.slot_count + rate * WINDOW_SECONDS, MAX_UNFINISHED_CHUNKS)
         lookahead = LOOKAHEAD_CHUNKS / job_count * min(1.0, LOOKAHEAD_JOB_COUNT / job_count)
         window = min(max(window, lookahead, MIN_WINDOW_CHUNKS), MAX_UNFINISHED_CHUNKS)
@@ -79,7 +124,11 @@ def _has_known_cost(job: PlannedJob) -> bool:
 
 
 def _limit_priority(job: PlannedJob) -> float:
-    return min(job.priority, constants.SHORT_JOB_PRIORITY)
+    return min(job.site_priority, constants.SHORT_JOB_PRIORITY)
+
+
+def _compute_demand(job: PlannedJob, site: Child) -> float:
+    return _limit_priority(job) * min(1.0, job.unfinished_count / max(1, site.slot_count))
 
 
 def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits) -> int:

@@ -5,10 +5,14 @@ from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from operator import attrgetter, itemgetter
 
+import numpy as np
 from cachetools import LRUCache
 from msgspec.structs import replace
+from numpy.typing import NDArray
+from pyroaring import BitMap
 
-from livehist.model.chunks import Chunk
+from livehist.model.chunks import Chunk, ChunkPlan
+from livehist.model.file_table import hash_name
 from livehist.model.job_directives import Estimate
 from livehist.model.queries import Usage
 from livehist.scheduling.estimator import DEFAULT_ESTIMATE, Estimator
@@ -25,10 +29,18 @@ class AnalysisCosts:
 
     estimates: dict[str, Estimate] = field(default_factory=dict)  # By job ID.
     cost_factors: dict[str, float] = field(default_factory=dict)
+    _name_hashes: NDArray[np.uint64] | None = None  # Of `cost_factors`.
 
     def select_estimate(self) -> Estimate:
         """Return the lowest recent estimate. An overestimate would move chunks that are cheaper to process locally."""
         return min(self.estimates.values(), key=attrgetter("seconds_per_weight"), default=DEFAULT_ESTIMATE)
+
+    def select_costly_chunks(self, plan: ChunkPlan, chunks: BitMap) -> BitMap:
+        if not (self.cost_factors and chunks):
+            return BitMap()
+        if self._name_hashes is None:
+            self._name_hashes = np.fromiter(map(hash_name, self.cost_factors), np.uint64)
+        return plan.select_by_name(chunks, self._name_hashes)
 
     def select_cost_factors(self, chunks: Iterable[Chunk]) -> dict[str, float]:
         names = (chunk.file.name for chunk in chunks) if self.cost_factors else ()
@@ -38,6 +50,8 @@ class AnalysisCosts:
         self._add_estimate(
             job_id, replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
         )
+        if not cost_factors.keys() <= self.cost_factors.keys():
+            self._name_hashes = None
         self.cost_factors.update(cost_factors)
         if len(self.cost_factors) > MAX_FILES_PER_ANALYSIS:
             self.cost_factors = dict(heapq.nlargest(MAX_FILES_PER_ANALYSIS, self.cost_factors.items(), itemgetter(1)))

@@ -39,7 +39,10 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
-        self.is_concentrated = False  # As its last grant was. Known only to a sub-master.
+        self.is_concentrated = self.has_turn = False  # As its last grant was.
+        # These three are known only to the leader. See `SiteRotation`.
+        self.turn_site, self.turn_deadline = "", -math.inf
+        self.confinement_factor = 1.0  # Its sites with planned chunks, per site that has some now.
         self.fits_column_cache = False
         self.miss_seconds_per_weight = 0.0  # Of a chunk that leaves the worker with its cached steps.
 
@@ -51,6 +54,11 @@ class PlannedJob:
     def is_short(self) -> bool:
         """Whether it preempts long jobs."""
         return self.priority * self.priority_factor > constants.SHORT_JOB_PRIORITY
+
+    @property
+    def site_priority(self) -> float:
+        """A confined job gets its whole share at fewer sites. That does not make it short."""
+        return min(self.priority * self.confinement_factor, max(self.priority, constants.SHORT_JOB_PRIORITY))
 
     def estimate_remaining_seconds(self) -> float:
         """Return the slot time that the job still needs. That of a run grows while it exceeds its estimate."""

@@ -1,5 +1,6 @@
 """Decides when each job's plan is revised, and tracks the load that the plans put on each child."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -21,7 +22,9 @@ COST_PER_STEP = 3
 CHUNKS_PER_COST = 500
 MAX_CHUNK_COST = 40  # Sums over more chunks are sampled.
 BACKLOGS_PER_COST = 25
+MAX_SAMPLED_BACKLOGS = 40  # Per child.
 CHILDREN_PER_INTERVAL = 25
+TURN_PLAN_SECONDS = 4.0
 MAX_URGENCY_FACTOR = 30.0  # Between the waits of any two due jobs.
 BUSY_SECONDS = 0.5  # A job with less work per slot counts as a fraction of a job in the load of a child.
 
@@ -60,6 +63,9 @@ class Planner(Generic[J]):
         if not is_optional:
             self._requested_jobs.add(job)
         self._due_times[job] = min(due_at, self._due_times.get(job, due_at))
+
+    def has_job(self, job: J) -> bool:
+        return job in self._due_times
 
     def remove_job(self, job: J) -> None:
         self._due_times.pop(job, None)
@@ -107,11 +113,12 @@ class Planner(Generic[J]):
         for candidate in candidates:
             backlogs = self._backlogs[candidate.name]
             own_seconds = max(backlogs.pop(job, 0.0), BUSY_SECONDS)
-            candidate.other_seconds = sum(backlogs.values())
-            self._budget -= len(backlogs) // BACKLOGS_PER_COST
-            for other, seconds in backlogs.items():
-                candidate.load += min(1.0, seconds / BUSY_SECONDS)
-                candidate.contention += min(seconds / own_seconds, other.priority / job.priority)
+            self._budget -= min(len(backlogs), MAX_SAMPLED_BACKLOGS) // BACKLOGS_PER_COST
+            scale = max(1.0, len(backlogs) / MAX_SAMPLED_BACKLOGS)
+            for other, seconds in itertools.islice(backlogs.items(), MAX_SAMPLED_BACKLOGS):
+                candidate.other_seconds += scale * seconds
+                candidate.load += scale * min(1.0, seconds / BUSY_SECONDS)
+                candidate.contention += scale * min(seconds / own_seconds, other.priority / job.priority)
         placement = Placement(job, candidates, readable, self._is_cross_site)
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)), replicas, now)
         self._budget -= min(job.unfinished_count // CHUNKS_PER_COST, MAX_CHUNK_COST)
@@ -127,6 +134,8 @@ class Planner(Generic[J]):
             max(finish_times, default=math.inf) / constants.PLANS_PER_FINISH_TIME,
             constants.WORKER_MOVE_SECONDS if placement.waiting and job.is_short else math.inf,
         )
+        if job.has_turn:  # Many other jobs fill any gap that it leaves.
+            self._due_times[job] = now + TURN_PLAN_SECONDS
         overdue, replicable = self._find_overdue_chunks(job, overdue_by_child)
         if not overdue:
             self._overdue_times.pop(job, None)

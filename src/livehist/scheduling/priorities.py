@@ -12,7 +12,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
-MAX_USER_UPDATES_PER_SECOND = 1000  # Bounds the leader's CPU time.
+MAX_USER_UPDATES_PER_SECOND = 400  # Bounds the leader's CPU time.
 
 
 class Priorities:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pyroaring import BitMap
 
 from livehist import metrics
+from livehist.control.chunk_cache import ChunkCache
 from livehist.control.commands import Merge, Send
 from livehist.control.uplink import Uplink
 from livehist.merging.handles import PartialHandle
@@ -24,6 +25,7 @@ from livehist.submaster.rounds import MAX_DIRECT_COUNT, Round
 
 HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
+TURN_REPORT_SECONDS = 3.5  # Between the reports of mere progress of a job that has a turn.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 LOG_ERROR_SECONDS = 2.0
@@ -63,6 +65,7 @@ class SubmasterMachine:
         self.uplink = Uplink(member.site, member)
         self.packetizer = Packetizer(member, profile, self.uplink)
         self._member = member
+        self._chunk_cache = ChunkCache()
         self._master_addresses = master_addresses
         self._outboxes: dict[str, Outbox] = {}
         self._changed_job_ids: dict[str, None] = {}
@@ -73,6 +76,7 @@ class SubmasterMachine:
         self._heartbeat_at = -math.inf
         self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
         self._reported_queue_lengths: dict[str, int] = {}  # By job ID, the least recently reported first.
+        self._turn_report_times: dict[str, float] = {}  # By job ID, ascending. These jobs are not among the former.
 
     def recover_batch(self, name: str, summary: PartialSummary) -> None:
         """Take over a batch that an earlier incarnation logged. Call this before any other input."""
@@ -86,6 +90,11 @@ class SubmasterMachine:
             has_halved = 2 * job.unfinished_count < self._reported_queue_lengths.get(job.spec.id, 0)
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
             is_contested = events.usage.chunk_count and job.has_contested_claim(report.name)
+            self._track_job(job.spec.id, job.unfinished_count, now)
+            if job.has_turn:  # Its first sample tells the leader its priority, which concerns only a short job.
+                has_halved = not job.unfinished_count or (
+                    job.is_short and job.estimator.has_samples and job.priority_factor > 0.5
+                )
             if is_contested or events.failures or has_halved:
                 self._report_job(job.spec.id)
         for job_id, content in report.partials.items():
@@ -98,22 +107,28 @@ class SubmasterMachine:
         if not self.uplink.accept_directive(directive, now):
             return
         if self.uplink.needs_snapshot:
-            self._unreported_job_ids = dict.fromkeys(self._outboxes)
             self._waiting_job_ids = dict.fromkeys(self._outboxes)  # A new leader needs every batch again.
         for job_id in directive.ended_job_ids:
             self.packetizer.end_job(job_id)
             self._discard_chunks(job_id, self._get_outbox(job_id).compute_coverage())
             del self._outboxes[job_id]
             self._reported_queue_lengths.pop(job_id, None)
+            self._turn_report_times.pop(job_id, None)
         for job_id, job_directive in directive.job_directives.items():
             self._apply_job_directive(job_id, job_directive)
         # The lease is renewed only now that the saved chunks are gone.
         self.packetizer.lease_deadline = self.uplink.lease_deadline
         self.packetizer.set_priorities(directive.priorities, now)
+        grants = [grant for job_directive in directive.job_directives.values() for grant in job_directive.assignments]
+        self._chunk_cache.add_chunks(grants)
+        for grant in grants:
+            self.uplink.needs_snapshot |= not self._chunk_cache.resolve_references(grant)
+        if self.uplink.needs_snapshot:
+            self._unreported_job_ids = dict.fromkeys(self._outboxes)
         for job_id, job_directive in directive.job_directives.items():
             if job_directive.assignments:
                 self._get_outbox(job_id)
-                self._report_job(job_id)
+                self._report_job(job_id, is_urgent=not job_directive.assignments[-1].is_turn)
             with self.packetizer.isolate_errors(job_id):
                 self.packetizer.apply_job_directive(job_id, job_directive, now)
                 if job_directive.flush_order is not None:
@@ -188,6 +203,8 @@ class SubmasterMachine:
             self._heartbeat_at, self._is_report_due = now + HEARTBEAT_SECONDS, True
             for job_id in itertools.islice(self._reported_queue_lengths, JOBS_PER_HEARTBEAT):
                 self._report_job(job_id)
+            for job_id, _ in itertools.takewhile(lambda item: item[1] <= now, self._turn_report_times.items()):
+                self._report_job(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
         self._commands += self.packetizer.take_commands(now)
@@ -221,6 +238,13 @@ class SubmasterMachine:
         """Cover the job in the next report. Unless `is_urgent`, that can be the next heartbeat."""
         self._unreported_job_ids[job_id] = None
         self._is_report_due |= is_urgent
+
+    def _track_job(self, job_id: str, queue_length: int, now: float) -> None:
+        """Have the job's progress reported in turn with that of the others."""
+        if (job := self.packetizer.jobs.get(job_id)) and job.has_turn:
+            self._turn_report_times.setdefault(job_id, now + TURN_REPORT_SECONDS)
+        else:
+            self._reported_queue_lengths.setdefault(job_id, queue_length)
 
     def _add_partial(self, job_id: str, partial: PartialHandle) -> None:
         outbox = self._get_outbox(job_id)
@@ -287,7 +311,9 @@ class SubmasterMachine:
         for job_id in filter(self._outboxes.__contains__, self._unreported_job_ids):
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id], now)
             self._reported_queue_lengths.pop(job_id, None)
-            self._reported_queue_lengths[job_id] = len(job_report.working)
+            self._turn_report_times.pop(job_id, None)
+            if not _is_dormant(job_report):
+                self._track_job(job_id, len(job_report.working), now)
         self._unreported_job_ids = {}
         other_job_ids = self._outboxes.keys() - job_reports.keys()
         return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
@@ -320,3 +346,10 @@ class SubmasterMachine:
             job.contested |= job_report.backlog.overdue
             job_report.backlog.unconfirmed_claims = job.contested & job.ledger.claimed or None
         return job_report
+
+
+def _is_dormant(job_report: JobReport) -> bool:
+    """Return whether the report stays as it is until the job's next grant or event."""
+    has_chunks = job_report.working or job_report.finished or job_report.is_sending or job_report.has_log_error
+    backlog = job_report.backlog
+    return not has_chunks and backlog is not None and not (backlog.startup_error or backlog.slow_roots)

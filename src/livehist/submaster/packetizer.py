@@ -76,7 +76,7 @@ class Packetizer(OutputCollector):
         if job_directive.assignments:
             is_planned = job.ledger.pending.issubset(BitMap().union(*job.planned.values()))
             is_planned &= bool(job.ledger.holders) or not job.fits_column_cache  # Balancing first saves the recalls.
-            if not (is_planned and job.ledger.holders):
+            if not (is_planned and job.ledger.holders and self._planner.has_job(job)):
                 self._planner.request_plan(job, now, is_optional=is_planned)
             if not is_planned and self._planner.may_borrow:
                 self._plan_job(job, now)
@@ -224,6 +224,9 @@ class Packetizer(OutputCollector):
                 job.planned[next(iter(workers))] |= BitMap(indexes) - job.chunk_failures.chunks
 
     def _plan_job(self, job: SiteJob, now: float) -> None:
+        if not (job.ledger.owned or job.ledger.holders or job.slow_roots):
+            self._planner.remove_job(job)  # Until its next grant.
+            return
         # Only the master knows the other replicas of a chunk whose granted ones have left the site.
         self._return_chunks(job, job.ledger.pending - self.locality.compute_readable_chunks(job))
         overdue_by_worker = {

@@ -93,7 +93,7 @@ class SiteJob(PlannedJob):
         if grant.is_cross_site:
             self.cross_site |= indexes
         if not (grant.is_speculative or grant.is_cross_site):
-            self.is_concentrated = grant.is_concentrated
+            self.is_concentrated, self.has_turn = grant.is_concentrated, grant.is_turn
         if grant.is_speculative:
             self.contested |= indexes
         self.remote_servers.update(grant.servers)

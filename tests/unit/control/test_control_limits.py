@@ -74,8 +74,8 @@ def test_packet_omits_a_chunk_that_an_earlier_part_has_returned_to_the_leader():
 
 def test_oversized_chunk_fails_its_query(monkeypatch):
     monkeypatch.setattr(directive_budget, "MAX_CHUNK_BYTES", 10)
-    spec, plan = build_job("a")
-    machine, *_ = start_site_and_jobs([spec], plan)
+    plan = ChunkPlan({"data": [replace(FILE, entries=BitMap([0]).serialize())]})
+    machine, *_ = start_site_and_jobs([build_job([])[0]], plan)
     [command] = [command for command in machine.take_commands(0.0) if isinstance(command, EndQuery)]
     assert command.status is Status.FAILED and "reduce chunk_size" in command.error
 

@@ -7,7 +7,7 @@ from pyroaring import BitMap
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.machine import MasterMachine
 from livehist.model.queries import Usage
-from livehist.scheduling.grants import MIN_WINDOW_CHUNKS, GrantSizer
+from livehist.scheduling.grants import FIRST_TURN_CHUNKS, GrantSizer
 from livehist.scheduling.root_rotation import RootRotation
 from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, build_member
 
@@ -36,14 +36,16 @@ def build_jobs(count, chunk_count, chunk_seconds=None):
 def test_grant_lasts_for_more_than_a_round_trip(round_trip_seconds, expected_count):
     site, [job] = attach_site(10_000).children["a"], build_jobs(1, 100, chunk_seconds=1.0)
     site.round_trip_seconds = round_trip_seconds
-    assert GrantSizer().compute_limits(job, site, 0) == pytest.approx((90_000, expected_count), abs=1)
+    assert GrantSizer().compute_limits(job, site, 0)[:2] == pytest.approx((90_000, expected_count), abs=1)
 
 
 def test_windows_are_in_proportion_to_priorities():
     machine, jobs, sizer = attach_site(10_000), build_jobs(10, 10_000, chunk_seconds=1.0), GrantSizer()
     site, jobs[0].priority = machine.children["a"], 3.0
     site.job_ids = dict.fromkeys(job.spec.id for job in jobs)
-    sizer.update_shares(machine.children, {job.spec.id: job for job in jobs}, now=0.0)
+    for job in jobs:
+        job.ledger.assign_chunks("a", BitMap([0]), 1)
+    sizer.update_shares(machine.children, jobs, now=0.0)
     assert [sizer.compute_limits(job, site, 0).window for job in jobs[:2]] == pytest.approx([22_500, 7500], abs=1)
 
 
@@ -53,7 +55,7 @@ def test_burst_of_new_jobs_gets_few_chunks_but_a_trial_gets_all():
         machine.start_job(job, now=0.0)
     counts = [len(job.compute_unfinished("a")) for job in jobs]
     assert counts[0] == 5000 and sum(counts) < 0.06 * 60 * 5000
-    assert counts[-1] == pytest.approx(MIN_WINDOW_CHUNKS, rel=0.5)  # It is rounded to packets.
+    assert counts[-1] == pytest.approx(FIRST_TURN_CHUNKS, rel=0.5)  # It is rounded to packets.
     machine.start_job(trial := build_jobs(61, 30)[-1], now=0.0)
     assert len(trial.compute_unfinished("a")) == 30
 

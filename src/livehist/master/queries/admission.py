@@ -9,11 +9,14 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.queries.shares import compute_free_bytes, is_within_share
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.model.chunks import ChunkPlan
+from livehist.tasks import get_time
 
 MAX_UNFINISHED_QUERIES_PER_USER = 2000
 RESULT_COPY_COUNT = 6  # The total, the next total, waiting batches and a view, in multiples of the encoded result.
 PLAN_BYTES_PER_CHUNK = 300
 MIN_RESULT_BYTES = 512 * 1024
+MAX_UNCHECKED_FRACTION = 0.05  # Of the busy users. An estimate visits every query, so a burst shares one.
+MAX_ESTIMATE_AGE_SECONDS = 0.5
 
 
 class QueryAdmission:
@@ -23,6 +26,7 @@ class QueryAdmission:
         # The job is None until it has been created.
         self._admitted_by_user: defaultdict[str, dict[StoredQuery, ClusterJob | None]] = defaultdict(dict)
         self._wakeup = asyncio.Event()
+        self._unchecked_count, self._unchecked_until = 0, 0.0  # The submissions that need no new estimate.
 
     def can_admit(self, query: StoredQuery) -> bool:
         """Return whether a new query may run at once. Raise `InvalidRequestError` if it may not be queued either."""
@@ -31,6 +35,9 @@ class QueryAdmission:
             raise InvalidRequestError(
                 f"user {query.user!r} already has {MAX_UNFINISHED_QUERIES_PER_USER} unfinished queries"
             )
+        if not queued and self._unchecked_count > 0 and get_time() < self._unchecked_until:
+            self._unchecked_count -= 1
+            return True
         return not queued and self._select_query([query]) is not None
 
     def enqueue_query(self, query: StoredQuery) -> None:
@@ -71,6 +78,10 @@ class QueryAdmission:
             return None
         bytes_by_user = self._estimate_memory()
         free_bytes = compute_free_bytes(self._memory_limit_bytes, bytes_by_user)
+        # Every user is far from the limit while the free memory exceeds twice the largest usage.
+        spare_count = (free_bytes / 2 - max(bytes_by_user.values(), default=0)) / (RESULT_COPY_COUNT * MIN_RESULT_BYTES)
+        self._unchecked_count = int(min(spare_count, len(bytes_by_user) * MAX_UNCHECKED_FRACTION))
+        self._unchecked_until = get_time() + MAX_ESTIMATE_AGE_SECONDS
         candidates = (query for query in queries if is_within_share(bytes_by_user[query.user], free_bytes))
         return next(iter(self._sort_queries(candidates)), None)
 
