@@ -39,3 +39,26 @@ def test_round_goes_on_without_a_paused_member(monkeypatch, member_index):
 
     options = {"sites": ["s0"], "worker_count": 5, "fixed_bytes": 20_000_000}
     run_script(monkeypatch, pause_member, replicas=(("s0-root",),), **options)
+
+
+@pytest.mark.parametrize(("pause_seconds", "is_redone"), [(4.5, False), (12.0, True)])
+def test_finished_chunks_of_a_removed_worker_wait_for_it_briefly(monkeypatch, pause_seconds, is_redone):
+    async def pause_worker(script):
+        site, host = get_parent(script.world.hosts["s0"]), script.world.hosts["s0w0"]
+
+        def list_claims(name):
+            return [holder.claimed for job in site.jobs.values() if (holder := job.ledger.holders.get(name))]
+
+        await script.wait_until(lambda: any(list_claims(host.name)), 10)
+        claimed = list_claims(host.name)[0].copy()
+        script.world.disturb_hosts([host], pause_seconds)
+        host.process.pause()
+        await asyncio.sleep(pause_seconds)
+        [job] = site.jobs.values()
+        assert host.name not in site.children
+        assert claimed.issubset(job.ledger.pending) != is_redone
+        host.process.resume()
+        assert await script.wait_for_status(40) is Status.COMPLETE
+
+    options = {"sites": ["s0"], "worker_count": 2, "fixed_bytes": 20_000_000}
+    run_script(monkeypatch, pause_worker, replicas=(("s0-root",),), **options)

@@ -83,3 +83,4 @@ class JobDirective(Struct, omit_defaults=True):
     flush_order: FlushOrder | None = None
     estimate: Estimate | None = None
     fits_column_cache: bool = False  # See `PlannedJob`. Valid only with `estimate`.
+    idle_slots_per_chunk: int = 0  # Of the site, per unfinished chunk of the job there. Valid only with `estimate`.

@@ -126,9 +126,9 @@ class ChunkQueue:
         self.active_run_count = 0  # The others are suspended.
         self.charged_at = 0.0  # Slot time is accounted for until then.
         self.waits_for_reads = False
+        self.idle_slots_per_chunk = 0  # See `JobDirective`.
         self.preparing_since: float | None = None  # No run starts while the job's environment is being prepared.
         self._queued_cost = 0.0
-        self._waits_for_disk = False  # Its last run had subchunks of this node's files, and `waits_for_reads`.
 
     @property
     def has_chunks(self) -> bool:
@@ -145,9 +145,7 @@ class ChunkQueue:
         return bool(self.runs) and all(run.is_stalled for run in self.runs)
 
     def compute_run_seconds(self, slot_count: int) -> float:
-        """No run reads ahead for the next one, so a disk that limits large calls idles between runs."""
-        seconds = constants.MAX_LARGE_RUN_SECONDS if self._waits_for_disk else self.estimator.run_seconds
-        return max(seconds, slot_count * constants.RUN_INTERVAL_SECONDS)
+        return max(self.estimator.run_seconds, slot_count * constants.RUN_INTERVAL_SECONDS)
 
     def find_wait_reason(self) -> WaitReason:
         """Return why the job has no slot."""
@@ -245,8 +243,6 @@ class ChunkQueue:
         max_cost, name = max(costs)
         events.slowest_file = events.service_seconds * max_cost / sum(cost for cost, _ in costs), name
         self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
-        self._waits_for_disk = self.waits_for_reads and get_depth(chunks[0].index) > 0
-        self._waits_for_disk &= not run.packet.assignment.servers
         self.estimator.add_sample("", 1, events)
 
     def build_backlog(self, now: float) -> Backlog:

@@ -15,6 +15,7 @@ GRACE_SECONDS = 0.5  # plus this.
 STALL_TIMEOUT_SECONDS = 3.0  # Replaces GRACE_SECONDS where nothing has been measured.
 STARVED_SLOWDOWN = 6.0  # Of a worker's daemon, by other programs. It must also be slow among the site's workers.
 SLOW_ROOT_RETRY_SECONDS = 60.0
+RESERVATION_SECONDS = 5.0  # A removed worker's finished chunks are not redone sooner, while there are others.
 ENVIRONMENT_GRACE_SECONDS = 15.0  # Chunks that have waited longer for a worker's environment may move elsewhere.
 READER_COUNT = 3  # The workers of a site that try a failing read before its sub-master, and in the final retry.
 

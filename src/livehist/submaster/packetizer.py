@@ -26,6 +26,8 @@ from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import SiteJob
 from livehist.submaster.step_locations import StepLocations
 
+MAX_IDLE_SLOTS_PER_CHUNK = 31
+
 
 class Packetizer(OutputCollector):
     """`member` describes the sub-master. `uplink` learns of each worker's arrival and departure."""
@@ -42,6 +44,7 @@ class Packetizer(OutputCollector):
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
         self._failure_events: list[JobEvents] = []
         self._starved_workers: set[str] = set()
+        self._idle_slot_count = 0  # As of the last tick.
         self._step_locations = StepLocations()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
@@ -105,6 +108,7 @@ class Packetizer(OutputCollector):
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
         self._find_starved_workers()
+        self._announce_idle_slots()
         for job in self._planner.iter_due_jobs(now):
             with self.isolate_errors(job.spec.id):
                 self._plan_job(job, now)
@@ -203,6 +207,11 @@ class Packetizer(OutputCollector):
 
     def _remove_child(self, child: Child) -> None:
         for job in map(self.jobs.__getitem__, child.job_ids):
+            if child.is_lost(self._ticked_at) and (claimed := job.ledger.holders[child.name].claimed):
+                job.reserved, job.reserved_until = (
+                    job.reserved | claimed,
+                    self._ticked_at + constants.RESERVATION_SECONDS,
+                )
             failures = job.startup_failures
             if failures.is_failing and not failures.has_failed(child.name) and job.compute_unfinished(child.name):
                 self._failure_events.append(JobEvents(job.spec.id, has_lost_attempt=True))
@@ -214,6 +223,26 @@ class Packetizer(OutputCollector):
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
         super()._complete_job_directive(child, job, job_directive)
         job.complete_job_directive(child.name, job_directive)
+        job_directive.idle_slots_per_chunk = self._count_idle_slots_per_chunk(job)
+
+    def _count_idle_slots_per_chunk(self, job: SiteJob) -> int:
+        """The result is one less than a power of 2, so that it changes rarely."""
+        if not self._idle_slot_count or (chunk_count := job.unfinished_count) <= 0:
+            return 0
+        count = max(0, min(self._idle_slot_count, self.slot_count - chunk_count)) // chunk_count
+        return min((1 << (count + 1).bit_length() - 1) - 1, MAX_IDLE_SLOTS_PER_CHUNK)
+
+    def _announce_idle_slots(self) -> None:
+        """Workers then divide costly chunks, whose subchunks can move to those slots."""
+        had_idle_slots = self._idle_slot_count > 0
+        self._idle_slot_count = sum(
+            max(0, item.slot_count - item.report.busy_slot_count) for item in self.children.values()
+        )
+        for job in self.jobs.values() if had_idle_slots or self._idle_slot_count else ():
+            if job.ledger.holders and (count := self._count_idle_slots_per_chunk(job)) != job.idle_slots_per_chunk:
+                job.idle_slots_per_chunk = count
+                for name in filter(job.is_working, job.ledger.holders):
+                    self._notify_child(name, job.spec.id)
 
     def _plan_exclusive_roots(self, job: SiteJob, indexes_by_root: dict[str, list[int]]) -> None:
         """Let the chunks on a single worker's disk start before the job is next planned."""
@@ -227,8 +256,9 @@ class Packetizer(OutputCollector):
         if not (job.ledger.owned or job.ledger.holders or job.slow_roots):
             self._planner.remove_job(job)  # Until its next grant.
             return
+        job.update_reservation(now)
         # Only the master knows the other replicas of a chunk whose granted ones have left the site.
-        self._return_chunks(job, job.ledger.pending - self.locality.compute_readable_chunks(job))
+        self._return_chunks(job, job.ledger.pending - job.reserved - self.locality.compute_readable_chunks(job))
         overdue_by_worker = {
             name: job.get_backlog(name).overdue
             if self.children[name].is_responsive(now)
@@ -239,7 +269,7 @@ class Packetizer(OutputCollector):
         for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
         candidates = self._build_candidates(job, now)
-        readable = job.ledger.owned - job.returning
+        readable = job.ledger.owned - job.returning - job.reserved
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
         for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:

@@ -1,5 +1,6 @@
 """A sub-master's state for one job."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
@@ -17,7 +18,10 @@ from livehist.submaster.startup_failures import StartupFailures
 
 
 class SiteJob(PlannedJob):
-    """`unplaced` chunks are read from a URL or another site."""
+    """`unplaced` chunks are read from a URL or another site.
+
+    The `reserved` chunks are pending, but their outputs are at a silent worker, which may only be paused.
+    """
 
     def __init__(self, spec: Job) -> None:
         super().__init__(spec)
@@ -32,6 +36,8 @@ class SiteJob(PlannedJob):
         self.cross_site = BitMap()  # A subset of `unplaced`.
         self.remote_servers: dict[str, str] = {}
         self.returning = BitMap()  # These go back to the master unless they have started.
+        self.reserved, self.reserved_until = BitMap(), -math.inf
+        self.idle_slots_per_chunk = 0  # As its workers were last told.
         self.overdue = BitMap()
         self.contested = BitMap()  # Another site may hold these too, so they are merged only once the master agrees.
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
@@ -56,6 +62,12 @@ class SiteJob(PlannedJob):
     def has_contested_claim(self, worker: str) -> bool:
         return worker in self.ledger.holders and self.contested.intersect(self.ledger.holders[worker].claimed)
 
+    def update_reservation(self, now: float) -> None:
+        """The reservation ends early if the job has no other chunk to issue, so it never prolongs a query."""
+        if self.reserved:
+            is_over = now >= self.reserved_until or self.ledger.pending.issubset(self.reserved)
+            self.reserved = BitMap() if is_over else self.reserved & self.ledger.pending
+
     def build_backlog(self) -> Backlog:
         holders = self.ledger.holders.values()
         backlogs = [holder.reported.backlog for holder in holders if holder.reported.backlog]
@@ -63,7 +75,7 @@ class SiteJob(PlannedJob):
         queued += [chunks for holder in holders for _, chunks in holder.unconfirmed]
         overdue = (self.overdue & self.ledger.owned) - self.ledger.claimed - self.ledger.received
         return Backlog(
-            queued=(self.ledger.pending.union(*queued) & self.ledger.owned) - self.ledger.duplicated,
+            queued=(self.ledger.pending.union(*queued) & self.ledger.owned) - self.ledger.duplicated - self.reserved,
             overdue=overdue,
             stalled=overdue & BitMap().union(*(backlog.stalled for backlog in backlogs if backlog.stalled)) or None,
             waiting=self.compute_waiting() or None,
@@ -110,7 +122,7 @@ class SiteJob(PlannedJob):
             self.table.add_chunks(subchunks, cost_factors)
 
     def forget_chunks(self, indexes: BitMap) -> None:
-        for chunks in (self.unplaced, self.cross_site, self.contested, self.returning):
+        for chunks in (self.unplaced, self.cross_site, self.contested, self.returning, self.reserved):
             chunks.difference_update(indexes)
         for index in indexes:
             for replica in self.chunks.pop(index).file.replicas:
@@ -125,5 +137,5 @@ class SiteJob(PlannedJob):
         for chunks_by_root in (self.chunks_by_root, self.remote_chunks_by_root):
             for root in roots & chunks_by_root.keys():
                 division.replace_chunks(chunks_by_root[root])
-        for chunks in (self.unplaced, self.cross_site, self.contested, self.returning):
+        for chunks in (self.unplaced, self.cross_site, self.contested, self.returning, self.reserved):
             division.replace_chunks(chunks)

@@ -265,6 +265,7 @@ class WorkerMachine:
     def _apply_job_directive(self, queue: ChunkQueue, job_directive: JobDirective, now: float) -> None:
         if job_directive.estimate is not None:
             queue.estimator.set_prior(job_directive.estimate)
+            queue.idle_slots_per_chunk = job_directive.idle_slots_per_chunk
         if job_directive.revoked:
             self._is_report_due |= self.slots.discard_chunks(queue, job_directive.revoked)
         if job_directive.recalled:

@@ -245,7 +245,11 @@ class WorkerServer:
             if self._index_mirror is not None:
                 await self._index_mirror.fetch_indexes(run.chunks)
             servers, may_hold = run.packet.assignment.servers, bool(run.queue.queued)
-            forecast = RunForecast(run.estimate_seconds() / len(run.chunks), next(iter(run.packet.chunks), None))
+            forecast = RunForecast(
+                run.estimate_seconds() / len(run.chunks),
+                next(iter(run.packet.chunks), None),
+                lambda: run.queue.idle_slots_per_chunk,
+            )
             return await self._executors.execute_run(job, run.chunks, servers, run.id, forecast, may_hold)
         except LivehistError as error:
             logger.warning("%d chunks of job %s will be issued again: %s", len(run.chunks), job.id, error)
