@@ -19,6 +19,11 @@ MAX_ENTRY_CHUNKS = MAX_CACHED_CHUNKS // 3  # A plan with more at one site starts
 ENTRY_OVERHEAD_CHUNKS = 20
 
 
+def _compress_indexes(chunks: BitMap) -> BitMap:
+    """Return a copy in which consecutive indexes are ranges."""
+    return BitMap(chunks.to_array(), optimize=True)
+
+
 def _measure_entry(chunks: Sized) -> int:
     return ENTRY_OVERHEAD_CHUNKS + len(chunks)
 
@@ -38,11 +43,11 @@ class ChunkCacheMirror:
         entry = self._entries.get(plan.identity)
         entry_id, cached = entry if entry and len(entry[1]) < MAX_ENTRY_CHUNKS else (next(self._ids), BitMap())
         if not (added := chunks - cached):
-            return ChunkReferences(entry_id, chunks)
+            return ChunkReferences(entry_id, _compress_indexes(chunks))
         if len(added) > (max_count := max(1, min(MAX_ENTRY_CHUNKS, int(max_bytes / plan.mean_record_bytes)))):
             chunks, added = chunks[: chunks.rank(added[max_count]) - 1], added[:max_count]
         self._entries[plan.identity] = entry_id, cached | added
-        return ChunkReferences(entry_id, chunks, plan.build_slice(added))
+        return ChunkReferences(entry_id, _compress_indexes(chunks), plan.build_slice(_compress_indexes(added)))
 
 
 class ChunkCache:

@@ -51,5 +51,7 @@ class WorkerSpeeds:
         run_weight = max(chunk_weight, estimator.run_seconds / estimator.estimate.seconds_per_weight)
         progress.limit_history(constants.SPEED_HISTORY_RUNS * slot_count * run_weight)
         running_weight = min(slot_count * chunk_weight / 2, progress.seconds / prior_rate)  # Half a chunk per slot.
-        prior_weight = constants.SPEED_PRIOR_CHUNKS * chunk_weight
+        # The more a worker differs from its site, the less the site's rate says about it.
+        similarity = min(1.0, prior_rate * (progress.weight + running_weight) / progress.seconds)
+        prior_weight = constants.SPEED_PRIOR_CHUNKS * chunk_weight * similarity
         return (progress.seconds + prior_weight * prior_rate) / (progress.weight + running_weight + prior_weight)

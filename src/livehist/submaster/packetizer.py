@@ -269,7 +269,8 @@ class Packetizer(OutputCollector):
         for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
         candidates = self._build_candidates(job, now)
-        readable = job.ledger.owned - job.returning - job.reserved
+        # A chunk that started before its recall stays at the site, so it may need a duplicate here.
+        readable = job.ledger.owned - (job.returning - job.compute_waiting()) - job.reserved
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
         for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:
