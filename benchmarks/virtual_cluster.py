@@ -17,7 +17,8 @@ from pyroaring import BitMap
 from benchmarks.fault_injection import SLOWDOWN_FACTOR
 from livehist.deploy.topology import order_submaster_addresses
 from livehist.errors import InvalidRequestError
-from livehist.model.chunks import ChunkPlan
+from livehist.executor.protocol import CallCost
+from livehist.model.chunks import PLAN_VERSION, SPLIT_VERSION, ChunkPlan
 from livehist.model.client_messages import ControlQuery, CreateToken, GetView, Submit
 from livehist.model.codec import encode
 from livehist.model.files import FileRecord
@@ -27,6 +28,7 @@ from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
 from livehist.tasks import get_time
 from livehist.worker.executors.interface import RunResult
+from livehist.worker.executors.slow_chunks import SlowChunks
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
 from tests.simulation.kernel import Clock
@@ -47,6 +49,8 @@ PACKET_SECONDS = 0.001
 HANDOVER_SECONDS_PER_BYTE = 2e-9  # From the executor to its worker, and the merge there.
 EXECUTOR_START_SECONDS = 0.07
 CHUNK_OVERHEAD_SECONDS = 0.001
+CALL_CHECK_SECONDS = 0.25
+TIMING_SECONDS = 0.3  # For a second executor to time a chunk's first events.
 STARTUP_SECONDS = 5.0
 QUERY_TIMEOUT_SECONDS = 3600.0
 
@@ -114,6 +118,7 @@ class Model:
 
     wan_latency = WAN_LATENCY
     memory_limit_bytes = 10**10
+    divides_chunks = False
 
     def __init__(self, workers_per_site, seed, slot_count=1):
         self.seed = seed
@@ -220,6 +225,7 @@ class ModelledExecutors(TimedExecutors):
         self._host = host
         self._started_job_ids = set()
         self._arrival_times = {}
+        self._slow_chunks = {}  # By job ID.
         self._cached_columns = set()  # Analyses have no columns in common.
 
     async def prefetch_chunk(self, job, chunk, servers):
@@ -241,7 +247,8 @@ class ModelledExecutors(TimedExecutors):
             await self._use_core(run, EXECUTOR_START_SECONDS)
             self._started_job_ids.add(job.id)
             usage.startup_seconds = run.measure_active_seconds()
-        while chunk := await self.start_next_chunk(run):
+        division = None
+        while division is None and (chunk := await self.start_next_chunk(run)):
             [root] = chunk.file.replicas
             if not model.workers[root].process.is_alive:
                 return RunResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
@@ -251,14 +258,33 @@ class ModelledExecutors(TimedExecutors):
             usage.read_seconds += read_seconds
             for following in run.chunks[run.started_count :][:1]:
                 self._start_read(job, following)
-            await self._use_core(run, CHUNK_OVERHEAD_SECONDS + model.compute_cpu_seconds(analysis, chunk))
-        if not (chunks := run.chunks[: run.started_count]):
-            return RunResult()
+            division = await self._call_analysis(job, run, chunk, model.compute_cpu_seconds(analysis, chunk))
+        if not (chunks := run.chunks[: run.started_count - bool(division)]):
+            return RunResult(division=division)
         await self._use_core(run, PACKET_SECONDS + analysis.result_bytes * HANDOVER_SECONDS_PER_BYTE)
         usage.chunk_count = len(chunks)
         usage.node_bytes = round(sum(chunk.stop - chunk.start for chunk in chunks) * analysis.bytes_per_event)
         outputs = Outputs.from_user({"checksum": _sum_checksums(job.query_id, chunks), analysis.result_bytes: 0}, 0)
-        return RunResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage)
+        return RunResult(Partial(BitMap(chunk.index for chunk in chunks), outputs), usage=usage, division=division)
+
+    async def _call_analysis(self, job, run, chunk, cpu_seconds):
+        """Return a division if the workers' rule abandons the call."""
+
+        async def measure_cost(_):
+            await asyncio.sleep(TIMING_SECONDS)
+            return CallCost(CHUNK_OVERHEAD_SECONDS, cpu_seconds / speed / (chunk.stop - chunk.start), False)
+
+        speed, started_seconds = self._model.speed_by_worker[self._host.name], run.measure_active_seconds()
+        rule = self._slow_chunks.setdefault(job.id, SlowChunks(job.options, self._model.divides_chunks))
+        division = await rule.check_unstarted_chunk(measure_cost, run.forecast, chunk)
+        remaining_seconds = CHUNK_OVERHEAD_SECONDS + cpu_seconds
+        while division is None and remaining_seconds > 0:
+            seconds = min(remaining_seconds, CALL_CHECK_SECONDS * speed if self._model.divides_chunks else math.inf)
+            await self._use_core(run, seconds)
+            if (remaining_seconds := remaining_seconds - seconds) > 0:
+                call_seconds = run.measure_active_seconds() - started_seconds
+                division = rule.check_running_chunk(measure_cost, run.forecast, chunk, call_seconds)
+        return division
 
     def _start_read(self, job, chunk):
         """Return the time until the bytes of `chunk` arrive."""
@@ -304,7 +330,8 @@ class VirtualClient:
         call = self._connect(token)
         model.analysis_by_query[query_id := f"{len(model.analysis_by_query):016}"] = analysis
         submitted_at, sequence, times_by_event_count = kernel.now, 0, {0: 0.0}
-        options = QueryOptions(speculation=speculation)
+        versions = {"plan_version": PLAN_VERSION, "split_version": SPLIT_VERSION} if model.divides_chunks else {}
+        options = QueryOptions(speculation=speculation, **versions)
         await call(Submit(query_id, "process", Code(digest), {dataset: {}}, options, PROFILE), [encode({digest: b""})])
         while True:
             if (remaining_seconds := submitted_at + cancel_after - kernel.now) <= 0:

@@ -38,7 +38,7 @@ BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("varia
 
 def build_model(layout, slot_count=1):
     model = Model(layout.workers_per_site, layout.seed, slot_count)
-    workers = list(model.workers)
+    workers, model.divides_chunks = list(model.workers), True
     speeds = np.random.default_rng(layout.seed).uniform(*SPEED_RANGE, len(workers))
     model.speed_by_worker = dict(zip(workers, speeds.tolist(), strict=True))
     for index in range(layout.file_count):

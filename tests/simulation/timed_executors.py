@@ -54,7 +54,7 @@ class TimedExecutors:
 
     async def execute_run(self, job, chunks, servers, run_id, forecast, may_hold):
         run = self._runs[run_id] = TimedRun(chunks)
-        run.may_hold = may_hold
+        run.may_hold, run.forecast = may_hold, forecast
         try:
             result = await self.compute_result(job, run, servers)
             result.usage.slot_seconds, result.usage.cpu_seconds = (
