@@ -21,6 +21,7 @@ from livehist.scheduling.history import AnalysisCosts
 from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.replicas import ReplicaBalancer
 
+MAX_WEIGHTED_CHUNKS = 100_000  # The next ones in index order, which bounds the search for costly files.
 MAX_UNSAMPLED_SECONDS = 7.5
 MAX_CACHED_RECORD_BYTES = 1000  # Larger records consist of cluster boundaries, which a site does not need.
 
@@ -48,6 +49,7 @@ class ClusterJob(PlannedJob):
         self.ledger.add_chunks(chunks - saved)
         self.availability = Availability(self.plan)
         self.costs = AnalysisCosts()
+        self._costs_version, self._costly_chunks = 0, BitMap()  # Those whose factor is in `table`.
         self.deliveries = DeliveryTimes()
         self.replicas = ReplicaBalancer(self)
         self.times = JobTimes()
@@ -102,6 +104,15 @@ class ClusterJob(PlannedJob):
             return BitMap()
         chunks = self.availability.select_unrestricted_chunks(chunks - select_subchunks(chunks))
         return chunks - self.costs.select_costly_chunks(self.plan, chunks)
+
+    def apply_cost_factors(self) -> None:
+        """Add the files that `costs` has gained to `table`, so that their chunks are the first to move."""
+        if self._costs_version != self.costs.version:
+            self._costs_version = self.costs.version
+            chunks = self.ledger.owned[:MAX_WEIGHTED_CHUNKS] | select_subchunks(self.ledger.owned)
+            if added := self.costs.select_costly_chunks(self.plan, chunks) - self._costly_chunks:
+                self._costly_chunks |= added
+                self.table.add_chunks(self.plan.build_chunks(added), self.costs.cost_factors)
 
     def set_plan(self, plan: ChunkPlan) -> None:
         """The job's own `plan` then has every subchunk that is saved or that a site has reported."""

@@ -265,6 +265,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._priorities.charge_user(job, events.active_seconds)
         if events.weight or events.has_lost_attempt:  # That worker may have started the job, and may return.
             job.startup_errors = StartupErrors()
+        job.costs.update_factors(events.cost_factors)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
@@ -272,7 +273,7 @@ class MasterMachine(Parent[ClusterJob]):
             job.estimator.add_sample(site.name, site.slot_count, events)
             if is_first:  # It may only have seemed short.
                 job.priority = min(job.priority, self._priorities.compute_priority(job))
-            job.costs.update_costs(job.spec.id, job.estimator, events.cost_factors)
+            job.costs.update_costs(job.spec.id, job.estimator)
         elif events.failures and not job.estimator.estimate.is_measured:
             job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
         attempt_seconds = events.usage.slot_seconds / max(1, events.usage.chunk_count)
@@ -325,6 +326,7 @@ class MasterMachine(Parent[ClusterJob]):
     def _plan_job(self, job: ClusterJob, now: float) -> None:
         if not job.ledger.holders:
             job.priority = self._priorities.compute_priority(job)
+        job.apply_cost_factors()
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
         read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
         job.fits_column_cache = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
@@ -366,7 +368,10 @@ class MasterMachine(Parent[ClusterJob]):
         if (local := availability.local_by_site.get(site.name)) is None:
             return
         readable = availability.readable - availability.excluded_by_site[site.name]
-        chunks, stored = select_grant(job, site.name, local, readable, count), job.compute_assignable(site.name) & local
+        chunks, stored = (
+            select_grant(job, site.name, availability.local_by_site, readable, count),
+            job.compute_assignable(site.name) & local,
+        )
         is_concentrated = is_crowded(site, len(self._job_counts)) and not stored.issubset(chunks)
         if is_concentrated and (local_count := chunks.intersection_cardinality(local)):
             rotation = self._rotations[site.name]
@@ -404,8 +409,6 @@ class MasterMachine(Parent[ClusterJob]):
         if grant.is_cross_site:
             grant.chunks = [self._select_source(grant, job, chunk) for chunk in usable]
         grant.cost_factors = job.costs.select_cost_factors(usable)
-        if grant.cost_factors:
-            job.table.add_chunks(usable, grant.cost_factors)
 
     def _select_source(self, grant: Assignment, job: ClusterJob, chunk: Chunk) -> Chunk:
         """Narrow `chunk` to one replica at another site, and add that replica's file service to `grant`."""

@@ -20,11 +20,12 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 class ChunkTable:
     """Arrays by the index of a plan's chunk, whose weight its subchunks share.
 
-    Weights include the cost factors that earlier queries measured for the files.
+    Weights include the cost factors that were measured for the files. A chunk's size is its weight without them,
+    which determines the cost of its transfer.
     """
 
     def __init__(self) -> None:
-        self._weights = np.zeros(0, np.float32)
+        self._weights, self._sizes = np.zeros(0, np.float32), np.zeros(0, np.float32)
         self.mean_weight = 0.0  # Known only to the leader.
         self._affinity_keys = np.zeros(0, np.uint32)
 
@@ -46,13 +47,14 @@ class ChunkTable:
     def get_weights(self, indexes: NDArray[np.uint32]) -> NDArray[np.float32]:
         return self._weights.take(indexes & PLAN_INDEX_MASK) * get_shares(indexes)
 
+    def get_sizes(self, indexes: NDArray[np.uint32]) -> NDArray[np.float32]:
+        return self._sizes.take(indexes & PLAN_INDEX_MASK) * get_shares(indexes)
+
     def sum_weights(self, chunks: BitMap) -> float:
-        if not chunks:
-            return 0.0
-        if len(chunks) < _MIN_VECTORIZED_CHUNKS and chunks.max() <= PLAN_INDEX_MASK:
-            return sum(map(self._weights.item, chunks))
-        sample = _take_sample(chunks)
-        return float(self.get_weights(sample).sum()) * len(chunks) / len(sample)
+        return _sum_values(self._weights, chunks) if chunks else 0.0
+
+    def sum_sizes(self, chunks: BitMap) -> float:
+        return _sum_values(self._sizes, chunks) if chunks else 0.0
 
     def sort_by_weight(self, chunks: BitMap, min_weight: float = 0.0) -> NDArray[np.uint32]:
         """Return the first `chunks` by descending weight. Those below `min_weight` follow in index order."""
@@ -81,18 +83,37 @@ class ChunkTable:
         return hash_pairs(self._affinity_keys[indexes & PLAN_INDEX_MASK], child)
 
     def _set_rows(self, indexes: NDArray[Any], event_counts: ArrayLike, factors: ArrayLike, keys: ArrayLike) -> None:
-        if (missing_count := int(indexes.max(initial=0)) + 1 - len(self._weights)) > 0:
-            padding = (0, max(missing_count, len(self._weights) // 2))
-            self._weights, self._affinity_keys = np.pad(self._weights, padding), np.pad(self._affinity_keys, padding)
-        if not self._weights.flags.writeable:
-            self._weights, self._affinity_keys = self._weights.copy(), self._affinity_keys.copy()
-        self._weights[indexes] = np.multiply(np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS), factors)
+        missing_count = int(indexes.max(initial=0)) + 1 - len(self._weights)
+        if missing_count > 0 or not self._weights.flags.writeable:
+            length = len(self._weights) + (max(missing_count, len(self._weights) // 2) if missing_count > 0 else 0)
+            self._weights, self._sizes = _extend_array(self._weights, length), _extend_array(self._sizes, length)
+            self._affinity_keys = _extend_array(self._affinity_keys, length)
+        self._sizes[indexes] = sizes = np.add(event_counts, constants.CHUNK_OVERHEAD_EVENTS)
+        self._weights[indexes] = np.multiply(sizes, factors)
         self._affinity_keys[indexes] = keys
 
 
 def hash_pairs(keys: NDArray[np.uint32], name: str) -> NDArray[np.uint32]:
     """Return the rendezvous hash of each of `keys` with `name`."""
     return (keys * _HASH_MULTIPLIER ^ zlib.crc32(name.encode())) * _HASH_MULTIPLIER
+
+
+def _extend_array(values: NDArray[Any], length: int) -> NDArray[Any]:
+    extended = np.zeros(length, values.dtype)
+    extended[: len(values)] = values
+    return extended
+
+
+def _sum_values(values: NDArray[np.float32], chunks: BitMap) -> float:
+    if len(chunks) < _MIN_VECTORIZED_CHUNKS and chunks.max() <= PLAN_INDEX_MASK:
+        return sum(map(values.item, chunks))
+    sample = _take_sample(chunks)
+    selected = (
+        values.take(sample)
+        if sample[-1] <= PLAN_INDEX_MASK
+        else values.take(sample & PLAN_INDEX_MASK) * get_shares(sample)
+    )
+    return float(selected.sum()) * len(chunks) / len(sample)
 
 
 def _take_sample(chunks: BitMap) -> NDArray[np.uint32]:

@@ -22,6 +22,7 @@ WINDOW_SECONDS = 4 * constants.PACKET_SECONDS  # A worker holds up to 1.5 packet
 CHUNKS_PER_DIRECTIVE = 1000
 MIN_GRANT_CHUNKS = 150
 MAX_GRANT_CHUNKS = 10_000
+MAX_LINK_COUNT = 2  # Of the sites from which one reads. Most of a job's surplus is at few sites.
 ROUND_TRIPS_PER_GRANT = 1.5
 SHARE_INTERVAL_SECONDS = 0.25
 MAX_SHARES_PER_SECOND = 500  # Bounds the leader's CPU time, like the next.
@@ -141,13 +142,19 @@ def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits) -> int:
     return 0 if free_count < min(unfinished_count, assignable_count, max_count) else min(max_count, free_count)
 
 
-def select_grant(job: PlannedJob, site: str, local: BitMap, readable: BitMap, max_count: int) -> BitMap:
-    assignable = job.compute_assignable(site)
+def select_grant(
+    job: PlannedJob, site: str, local_by_site: Mapping[str, BitMap], readable: BitMap, max_count: int
+) -> BitMap:
+    assignable, local = job.compute_assignable(site), local_by_site[site]
     if remote := (assignable & job.non_local & readable) - local:
-        estimate, weight = job.estimator.estimate, job.table.sum_weights(remote) / len(remote)
-        # The unfinished chunks occupy the link for one chunk's time plus several refills.
-        link_seconds = 4 * constants.SITE_MOVE_SECONDS + weight * estimate.seconds_per_weight
-        window = math.ceil(link_seconds / max(weight * estimate.transfer_seconds_per_weight, 1e-6))
-        count = max(0, min(max_count, window - len(job.compute_unfinished(site) - local)))
-        remote = BitMap(job.table.sort_by_weight(remote)[:count].tolist())
+        estimate, indexes = job.estimator.estimate, job.table.sort_by_weight(remote)[:max_count]
+        # The unfinished chunks occupy the links for one chunk's time plus several refills.
+        seconds = (
+            4 * constants.SITE_MOVE_SECONDS + job.table.sum_weights(remote) / len(remote) * estimate.seconds_per_weight
+        )
+        link_count = min(MAX_LINK_COUNT, sum(map(remote.intersect, local_by_site.values())))
+        link_rate = max(estimate.transfer_seconds_per_weight * constants.LINK_TO_TRANSFER_RATIO, 1e-12)
+        free_size = max(1, link_count) * seconds / link_rate - job.table.sum_sizes(job.compute_unfinished(site) - local)
+        count = int(job.table.get_sizes(indexes).cumsum(dtype=float).searchsorted(free_size)) + (free_size > 0)
+        remote = BitMap(indexes[:count].tolist())
     return remote | (assignable & local)[: max_count - len(remote)]

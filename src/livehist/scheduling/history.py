@@ -29,6 +29,7 @@ class AnalysisCosts:
 
     estimates: dict[str, Estimate] = field(default_factory=dict)  # By job ID.
     cost_factors: dict[str, float] = field(default_factory=dict)
+    version: int = 0  # It increases when `cost_factors` gains a file.
     _name_hashes: NDArray[np.uint64] | None = None  # Of `cost_factors`.
 
     def select_estimate(self) -> Estimate:
@@ -46,12 +47,15 @@ class AnalysisCosts:
         names = (chunk.file.name for chunk in chunks) if self.cost_factors else ()
         return {name: self.cost_factors[name] for name in names if name in self.cost_factors}
 
-    def update_costs(self, job_id: str, estimator: Estimator, cost_factors: Mapping[str, float]) -> None:
+    def update_costs(self, job_id: str, estimator: Estimator) -> None:
         self._add_estimate(
             job_id, replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
         )
+
+    def update_factors(self, cost_factors: Mapping[str, float]) -> None:
         if not cost_factors.keys() <= self.cost_factors.keys():
             self._name_hashes = None
+            self.version += 1
         self.cost_factors.update(cost_factors)
         if len(self.cost_factors) > MAX_FILES_PER_ANALYSIS:
             self.cost_factors = dict(heapq.nlargest(MAX_FILES_PER_ANALYSIS, self.cost_factors.items(), itemgetter(1)))

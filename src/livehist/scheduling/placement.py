@@ -51,7 +51,7 @@ class Placement:
                 candidate.record_backlog(job.get_backlog(candidate.name))
         self._seconds_per_weight = estimate.seconds_per_weight
         self._link_seconds_per_weight = self._transfer_seconds_per_weight = estimate.transfer_seconds_per_weight
-        chunks_per_weight = len(self._unstarted) / max(1.0, job.table.sum_weights(self._unstarted))
+        chunks_per_weight = len(self._unstarted) / max(1.0, job.table.sum_sizes(self._unstarted))
         self._expects_hits = job.fits_column_cache and not is_cross_site
         if self._expects_hits:  # A partner only checks that the file is unchanged. A miss pays for later queries.
             self._transfer_seconds_per_weight = constants.TRANSFER_SECONDS_PER_CHUNK * chunks_per_weight
@@ -61,6 +61,9 @@ class Placement:
         if not estimate.is_measured:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
         self._is_cpu_bound = self._seconds_per_weight > constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight
+        if is_cross_site:
+            self._link_seconds_per_weight *= constants.LINK_TO_TRANSFER_RATIO
+        self._is_cross_site = is_cross_site
         # Whatever slows a machine's executors slows its file service too, so it then gains nothing by serving a chunk.
         self._is_serving_costlier = (
             estimate.is_measured and self._transfer_seconds_per_weight > self._seconds_per_weight
@@ -112,7 +115,7 @@ class Placement:
                     self._add_chunks(candidate, chunks)
         served = job.non_local & self._unstarted
         for candidate in self._candidates:
-            serving_seconds = job.table.sum_weights(served & candidate.local) * self._transfer_seconds_per_weight
+            serving_seconds = job.table.sum_sizes(served & candidate.local) * self._transfer_seconds_per_weight
             candidate.add_slot_seconds(
                 job.get_backlog(candidate.name).started_seconds + serving_seconds * candidate.slowdown
             )
@@ -219,63 +222,72 @@ class Placement:
         source_rate, target_rate = (self._seconds_per_weight * item.slowdown for item in (source, target))
         if job.miss_seconds_per_weight and not source.is_impaired:
             target_rate = max(target_rate, job.miss_seconds_per_weight)
-        if is_local and not chunks.intersect(source.local):
-            source_rate += self._read_seconds_per_weight
-        saved_rate, link_rate, penalty, max_count = source_rate, 0.0, 1.0, len(chunks)
+        source_read_rate = self._read_seconds_per_weight if is_local and not chunks.intersect(source.local) else 0.0
+        target_read_rate = serving_rate = link_rate = 0.0
+        penalty, max_count, indexes = 1.0, len(chunks), job.table.sort_for_move(chunks, job.ledger.pending, target.name)
+        weights, sizes = job.table.get_weights(indexes).astype(np.float64), job.table.get_sizes(indexes)
         if not is_local:
             # A non-local read uses the CPUs at both ends, which a busy target can spend on other jobs' local chunks.
-            target_rate += self._read_seconds_per_weight
-            saved_rate -= self._transfer_seconds_per_weight * (1.0 if self._is_serving_costlier else source.slowdown)
-            link_rate = self._link_seconds_per_weight
+            target_read_rate, link_rate = self._read_seconds_per_weight, self._link_seconds_per_weight
+            serving_rate = self._transfer_seconds_per_weight * (1.0 if self._is_serving_costlier else source.slowdown)
             penalty += 0.0 if self._expects_hits else min(1.0, target.contention)
-            max_count = self._count_allowed_reads(source, target)
+            max_count, min_factor = self._limit_reads(source, target)
+            is_costly = weights >= min_factor * sizes
+            indexes, weights, sizes = indexes[is_costly], weights[is_costly], sizes[is_costly]
+        if not (max_count and len(indexes)):
+            return False
         entry_seconds = 0.0 if target.planned or target.started else job.estimator.estimate_entry_seconds(target.name)
-        link_weight = job.table.sum_weights(target.planned - target.local)  # All slots of `target` share one link.
-        indexes = job.table.sort_for_move(chunks, job.ledger.pending, target.name)
-        weights = job.table.get_weights(indexes).astype(np.float64)
+        # All slots of a worker share one link. A site has one to each other site.
+        linked = target.planned - target.local
+        linked_seconds = job.table.sum_sizes(linked & source.local if self._is_cross_site else linked) * link_rate
+        source_seconds = weights * source_rate + sizes * source_read_rate
+        target_seconds = weights * target_rate + sizes * target_read_rate
+        costs = np.array([source_seconds, source_seconds - sizes * serving_rate, target_seconds, sizes * link_rate])
 
-        def compute_gains(weights: Floats, moved_weights: Floats) -> Floats:
+        def compute_gains(costs: Floats, moved_costs: Floats) -> Floats:
             """A chunk finishes when the rest of the queue has drained and it has then run on one slot."""
-            source_times = source.finish_seconds - (moved_weights * saved_rate) / source.slot_share
-            source_times += weights * source_rate * (1 - 1 / source.slot_count)
-            target_times = target.finish_seconds + (moved_weights + weights) * target_rate / target.slot_share
-            target_times = np.maximum(target_times, (link_weight + moved_weights + weights) * link_rate)
-            target_times += weights * target_rate * (1 - 1 / target.slot_count) + entry_seconds
-            return source_times - self._add_tolerance(penalty * target_times)
+            source_times = source.finish_seconds - moved_costs[1] / source.slot_share
+            source_times += costs[0] * (1 - 1 / source.slot_count)
+            target_times = target.finish_seconds + (moved_costs[2] + costs[2]) / target.slot_share
+            target_times = np.maximum(target_times, linked_seconds + moved_costs[3] + costs[3])
+            target_times += costs[2] * (1 - 1 / target.slot_count) + entry_seconds
+            gains: Floats = source_times - self._add_tolerance(penalty * target_times)
+            return gains
 
-        is_movable = compute_gains(weights, np.zeros_like(weights)) > 0
-        indexes, weights = indexes[is_movable][:max_count], weights[is_movable][:max_count]
-        moved_weights = weights.cumsum() - weights
+        movable = np.flatnonzero(compute_gains(costs, np.zeros_like(costs)) > 0)[:max_count]
+        indexes, costs = indexes[movable], costs[:, movable]
+        moved_costs = costs.cumsum(axis=1) - costs
         level = max(level, (source.finish_seconds + 2 * target.finish_seconds) / 3)  # Its partners may all be full.
-        is_below_level = moved_weights <= max(0.0, level - target.finish_seconds) * target.slot_share / target_rate
-        moved = BitMap(indexes[is_below_level & (compute_gains(weights, moved_weights) > 0)].tolist())
-        source.planned -= moved
-        source.add_slot_seconds(-job.table.sum_weights(moved) * saved_rate)
+        is_moved = moved_costs[2] <= max(0.0, level - target.finish_seconds) * target.slot_share
+        is_moved &= compute_gains(costs, moved_costs) > 0
+        source.planned -= (moved := BitMap(indexes[is_moved].tolist()))
+        source.add_slot_seconds(-float(costs[1, is_moved].sum()))
         self._add_chunks(target, moved)
         return bool(moved)
 
-    def _count_allowed_reads(self, source: Candidate, target: Candidate) -> int:
-        """Return how many more chunks `target` may read from `source`."""
-        job = self._job
+    def _limit_reads(self, source: Candidate, target: Candidate) -> tuple[int, float]:
+        """Return how many more chunks `target` may read from `source`, and the cost factor that each must have."""
+        job, min_factor = self._job, 0.0
+        transfer_ratio = self._transfer_seconds_per_weight / self._seconds_per_weight
         if self.waiting.intersect(source.local) and not (source.stalled or source.is_slow):
-            return 0
+            return 0, min_factor
         if self._is_serving_costlier and source.is_responsive and not source.stalled:
-            return 0
+            min_factor = transfer_ratio
         if source.is_impaired:
             served = (job.non_local & source.local) - job.ledger.claimed - job.ledger.received
             reader_count = 1 if self._is_serving_costlier else constants.MAX_READERS_PER_STALLED_SLOT
             if self._is_cpu_bound and not source.stalled:  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
-            return max(0, reader_count * source.slot_count - len(served))
+            return max(0, reader_count * source.slot_count - len(served)), min_factor
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))
-        is_saturated = target.contention > max(constants.SATURATED_JOB_COUNT, source.contention / 2)
-        if is_saturated or source.slowdown * self._seconds_per_weight < min_ratio * self._transfer_seconds_per_weight:
-            return 0
+        min_factor = max(min_factor, min_ratio * transfer_ratio / source.slowdown)
+        if target.contention > max(constants.SATURATED_JOB_COUNT, source.contention / 2):
+            return 0, min_factor
         if job.estimator.estimate.is_measured or self._expects_hits:
-            return MAX_EXAMINED_CHUNKS
-        return max(0, target.slot_count - len(target.planned) - len(target.started))
+            return MAX_EXAMINED_CHUNKS, min_factor
+        return max(0, target.slot_count - len(target.planned) - len(target.started)), min_factor
 
     def _add_chunks(self, candidate: Candidate, chunks: BitMap) -> None:
         if chunks:
@@ -287,7 +299,7 @@ class Placement:
     def _estimate_slot_seconds(self, candidate: Candidate, chunks: BitMap) -> float:
         table = self._job.table
         seconds = table.sum_weights(chunks) * self._seconds_per_weight * candidate.slowdown
-        return seconds + table.sum_weights(chunks - candidate.local) * self._read_seconds_per_weight
+        return seconds + table.sum_sizes(chunks - candidate.local) * self._read_seconds_per_weight
 
     def _compute_speed(self, candidate: Candidate) -> float:
         """Return the weight that `candidate` processes per second."""
