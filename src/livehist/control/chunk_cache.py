@@ -40,8 +40,10 @@ class ChunkCacheMirror:
 
     def build_references(self, plan: ChunkPlan, chunks: BitMap, max_bytes: int) -> ChunkReferences:
         """Return the first of the undivided `chunks` whose records fit in about `max_bytes`, and at least one."""
-        entry = self._entries.get(plan.identity)
-        entry_id, cached = entry if entry and len(entry[1]) < MAX_ENTRY_CHUNKS else (next(self._ids), BitMap())
+        entry_id, cached = self._entries.get(plan.identity) or (next(self._ids), BitMap())
+        if len(cached) >= MAX_ENTRY_CHUNKS:
+            self._entries[entry_id] = self._entries.pop(plan.identity)  # It still occupies the site's cache.
+            entry_id, cached = next(self._ids), BitMap()
         if not (added := chunks - cached):
             return ChunkReferences(entry_id, _compress_indexes(chunks))
         if len(added) > (max_count := max(1, min(MAX_ENTRY_CHUNKS, int(max_bytes / plan.mean_record_bytes)))):
