@@ -340,7 +340,7 @@ class ChunkPlan:
     def _name_hashes(self) -> NDArray[np.uint64]:
         offsets = np.cumsum([0, *map(len, self._tables)])
         hashes = np.concatenate([table.name_hashes for table in self._tables])
-        return hashes.take(offsets[self._dataset_numbers] + self._rows[:, 0])
+        return np.asarray(hashes[offsets[self._dataset_numbers] + self._rows[:, 0]])
 
     def select_by_name(self, chunks: BitMap, name_hashes: NDArray[np.uint64]) -> BitMap:
         """Return those of `chunks` whose file has one of the `name_hashes`. See `hash_name`."""
