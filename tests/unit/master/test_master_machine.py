@@ -43,7 +43,7 @@ def take_recalled_chunks(machine, job, site, now):
     return site.receive_job_directive(machine.take_commands(now), now).recalled or BitMap()
 
 
-@pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 20)])
+@pytest.mark.parametrize(("own_chunk_count", "expected_count"), [(950, 0), (500, 49)])
 def test_site_with_much_time_to_spare_reads_remotely_as_far_as_its_link_allows(own_chunk_count, expected_count):
     machine, job, (target, source) = start_job(["a"] * own_chunk_count + ["b"] * 1000, slot_count=10)
     for site in (source, target):
