@@ -147,6 +147,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 ## Plots and export
 
 - [Live plots: one pushed feed of slices for browser and Jupyter](live-plots.md)
+- [Large and grouped results on the live page](grouped-samples.md)
 - [Plots and estimates that misled](misleading-plots.md)
 - [Errors of scaled views](scaled-views.md)
 - [ROOT export: statistics, unknown variances and hadd](root-export.md)

@@ -44,6 +44,7 @@ from livehist.model.client_messages import (
 )
 from livehist.model.codec import decode
 from livehist.model.derived_messages import ListQueryFiles
+from livehist.model.descriptions import unpack_descriptions
 from livehist.model.files import DatasetInfo, FileRecord
 from livehist.model.html import format_properties
 from livehist.model.profiles import Profile
@@ -181,7 +182,7 @@ class Query:
     def describe_outputs(self) -> list[dict[str, Any]]:
         """Return the path, kind and axes of each output, without contents. Empty until a chunk is saved."""
         response = self._poll_view(-1, 0.0, math.inf, selections=(), describe_outputs=True)
-        return (response and response.get_message(ViewHeader).description) or []
+        return unpack_descriptions(response.get_message(ViewHeader).description) if response else []
 
     def get_info(self) -> QueryInfo:
         return self._fetch_info(ListQueries(self.id))
@@ -359,4 +360,4 @@ class Query:
         timeout = None if deadline == math.inf else max(deadline - time.monotonic(), RESPONSE_GRACE_SECONDS)
         plan = self._load_plan(header.info).result(timeout)
         view = partial.build_view(header.info, plan, header.missing_chunks_by_reason)
-        return DescribedView(view, header.description or [])
+        return DescribedView(view, unpack_descriptions(header.description))

@@ -272,7 +272,7 @@ class ViewHeader(Message):
     """The payload is the encoded `Partial` of the view: its coverage, and its selected outputs after rounding.
 
     The ascending ranges `copies` are left out of it. Only a large content has a `content_id`.
-    `description` is `Outputs.describe()` of all outputs, if requested.
+    `description` is from `pack_descriptions`, for all outputs, if requested.
     """
 
     info: QueryInfo

@@ -119,7 +119,7 @@ class OutputScaler:
         sample = self._samples.get(find_dataset_key(path, self._samples) or "")
         if _is_count_histogram(value):
             if bin_sample := sample or self._combine_samples(value):
-                return _scale_histogram(value, bin_sample, self._estimate_variances(value, sample, moments))
+                return scale_histogram(value, bin_sample.factor, self._estimate_variances(value, sample, moments))
         elif sample and is_additive(value):
             return _scale_sum(value, sample.factor)
         self.unscaled_paths.append(path)
@@ -237,9 +237,9 @@ def _scale_sum(value: Any, factor: float) -> Any:
     return type(value)(value.value * factor) if isinstance(value, bh.accumulators.Sum) else value * factor
 
 
-def _scale_histogram(histogram: Any, sample: DatasetSample, variances: Any) -> Any:
+def scale_histogram(histogram: Any, factor: Any, variances: Any) -> Any:
     scaled = type(histogram)(*histogram.axes, storage=bh.storage.Double() if variances is None else bh.storage.Weight())
     vars(scaled).update(vars(histogram))
-    values = histogram.values(flow=True) * sample.factor
+    values = histogram.values(flow=True) * factor
     scaled[...] = values if variances is None else np.stack([values, variances], axis=-1)
     return scaled

@@ -6,7 +6,7 @@ import operator
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cached_property, reduce
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from pyroaring import BitMap
 
@@ -16,10 +16,14 @@ from livehist.model.html import format_table
 from livehist.model.queries import MIXED_CODE_NOTE, CodeVersion, QueryInfo
 from livehist.model.subchunks import list_second_halves, select_subchunks
 
+if TYPE_CHECKING:
+    from livehist.model.scaling import DatasetSample
+
 # The items of a partial's moments; see `outputs.chunk_moments`.
 MOMENT_SUMS_KEY = "sums"
 MIXED_PATHS_KEY = "mixed_paths"
 UNMEASURED_PATHS_KEY = "unmeasured_paths"
+YIELDS_KEY = "yields"
 
 
 class EventRange(NamedTuple):
@@ -142,20 +146,40 @@ class View:
 
     @cached_property
     def _scaling(self) -> tuple[Any, list[tuple[Any, ...]]]:
-        from livehist.model.scaling import DatasetSample, OutputScaler  # It loads boost-histogram.
+        from livehist.model.scaling import OutputScaler  # It loads boost-histogram.
 
-        if self.event_count == sum((sizes := self.dataset_sizes).values()):
+        if self.event_count == sum(self.dataset_sizes.values()):
             return self.outputs, []
         if self._select_estimates is not None:
             return self._select_estimates()
+        samples, moments = self.dataset_samples, self._moments
+        scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()), moments.get(UNMEASURED_PATHS_KEY, ()))
+        return scaler.scale_output(self.outputs, moments.get(MOMENT_SUMS_KEY)), scaler.unscaled_paths
+
+    @cached_property
+    def dataset_samples(self) -> dict[str, "DatasetSample"]:
+        from livehist.model.scaling import DatasetSample  # It loads boost-histogram.
+
+        sizes = self.dataset_sizes
         split_counts = Counter(chunk.dataset for chunk, _ in self._iter_splits() if chunk.has_moments)
-        samples = {
+        return {
             name: DatasetSample.from_counts(sizes[name], *self._plan.list_event_counts(chunks), split_counts[name])
             for name, chunks in self.covered_chunks_by_dataset.items()
         }
-        moments = self._build_moments()
-        scaler = OutputScaler(samples, moments.get(MIXED_PATHS_KEY, ()), moments.get(UNMEASURED_PATHS_KEY, ()))
-        return scaler.scale_output(self.outputs, moments.get(MOMENT_SUMS_KEY)), scaler.unscaled_paths
+
+    @cached_property
+    def _moments(self) -> Any:
+        return self._build_moments()
+
+    @property
+    def yields_by_dataset(self) -> dict[str, dict[tuple[Any, ...], float]]:
+        """The sums of `measure_yields` over the chunks that have moments."""
+        return dict(self._moments.get(YIELDS_KEY, {}))
+
+    @property
+    def has_own_moments(self) -> bool:
+        """False if some are those of a reused query's chunks."""
+        return () not in self._moments.get(UNMEASURED_PATHS_KEY, ())
 
     @cached_property
     def coverage(self) -> list[EventRange]:

@@ -1,7 +1,7 @@
 """The sums from which a scaled view estimates how much a histogram's bins vary between chunks.
 
 They mirror the outputs' keys. For bin contents x of a chunk with n events, a `Weight` histogram holds x as its value
-and x**2 / n as its variance. The paths of `mixed_outputs` are stored beside them.
+and x**2 / n as its variance. The paths of `mixed_outputs` and the `sample_yields` are stored beside them.
 """
 
 import itertools
@@ -16,7 +16,7 @@ from hist.chunked import ChunkedHist
 from livehist.model.chunks import Chunk
 from livehist.model.client_messages import OutputSelection
 from livehist.model.scaling import UnsummedBins
-from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY, UNMEASURED_PATHS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, MOMENT_SUMS_KEY, UNMEASURED_PATHS_KEY, YIELDS_KEY
 from livehist.outputs.conversion.values import convert_value, index_histogram_list
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
 from livehist.outputs.mixed_outputs import iter_mixed_paths
@@ -24,6 +24,7 @@ from livehist.outputs.nodes.base import Node, NoneNode
 from livehist.outputs.nodes.histogram import AxisSelection, HistogramNode
 from livehist.outputs.nodes.mapping import AnyNode, DictNode, Entry, KeyPath
 from livehist.outputs.nodes.selection import iter_leaves, to_path_key
+from livehist.outputs.sample_yields import measure_yields
 from livehist.outputs.tree import Outputs
 
 MAX_HISTOGRAM_BIN_COUNT = 20_000
@@ -72,6 +73,8 @@ def build_chunk_moments(value: Any, chunk: Chunk, datasets: Collection[str]) -> 
         moments[MIXED_PATHS_KEY] = paths
     if chunk.has_moments and (sums := _MomentBuilder(len(chunk.list_entries()) or 1).build_moments(value)) is not None:
         moments[MOMENT_SUMS_KEY] = sums
+    if chunk.has_moments and len(datasets) > 1:
+        moments[YIELDS_KEY] = {chunk.dataset: measure_yields(value, chunk.dataset)}
     return moments
 
 
@@ -87,7 +90,9 @@ def select_moments(moments: Outputs, outputs: Outputs, selections: Sequence[Outp
         if item.axes is not None and whole_paths.isdisjoint(item.path[:length] for length in range(len(item.path)))
     }
     sums = [OutputSelection((MOMENT_SUMS_KEY, *selection.path)) for selection in selections]
-    selected = moments.select([OutputSelection((MIXED_PATHS_KEY,)), OutputSelection((UNMEASURED_PATHS_KEY,)), *sums])
+    selected = moments.select(
+        [*(OutputSelection((key,)) for key in (MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY, YIELDS_KEY)), *sums]
+    )
     entries = {path[1:]: entry for path, entry in _iter_histogram_entries(selected.root) if path[1:] in axes_by_path}
     leaves = iter_leaves(outputs.select(list(map(OutputSelection, entries))).root or NoneNode())
     output_by_path = {tuple(map(to_path_key, path)): node for path, node in leaves}

@@ -13,7 +13,8 @@ from msgspec import Meta, Struct
 from livehist.errors import InvalidRequestError
 from livehist.web.pdf_file import Scene
 
-MAX_PLOT_COUNT = 2000
+MAX_PLOT_COUNT = 2000  # That a page lists at once. Its search covers all.
+MAX_DRAWN_BIN_COUNTS = (4000, 100_000)  # Of one series, and of a map.
 
 Topic = Literal[
     "catalog",
@@ -38,26 +39,44 @@ class Category(Struct, frozen=True):
 
 
 AxisRole = Literal["x", "y", "series", "sum"] | int | Category
+Range = tuple[float, float]
 
 
 class SliceRequest(Struct, frozen=True):
-    """What one card shows. `roles` has an item per axis; `dataset=None` selects every data set of the plot."""
+    """What one card shows. `roles` has an item per axis; `dataset=None` selects every data set of the plot.
+
+    Only a slice with more than `MAX_DRAWN_BIN_COUNTS` is cropped to its ranges.
+    """
 
     plot_id: str
     roles: tuple[AxisRole, ...] = ()
     dataset: str | None = None
+    x_range: Range | None = None
+    y_range: Range | None = None
+
+
+class Normalization(Struct, frozen=True):
+    """What the user has entered. `source` names the sum of weights, among those of `Normalizer.describe_inputs`."""
+
+    luminosity: float | None = None
+    source: str | None = None
+    cross_sections: dict[str, float] = {}
 
 
 class Subscribe(Struct, tag="subscribe"):
     """Replace the requests of `viewer_id`. A widget that is displayed several times has several viewers.
 
     `requests` are those of the visible cards, and `changed_requests` those of all cards that the user has changed.
+    The catalog lists the plots that match `search`, and `large_id`.
     """
 
     viewer_id: str
     requests: Annotated[list[SliceRequest], Meta(max_length=MAX_PLOT_COUNT)]
     changed_requests: Annotated[list[SliceRequest], Meta(max_length=MAX_PLOT_COUNT)] = []
     overlay_id: str | None = None
+    search: str = ""
+    large_id: str | None = None
+    normalization: Normalization | None = None
 
 
 class Search(Struct, tag="search"):

@@ -1,5 +1,6 @@
 """The part of one histogram that a plot shows: what the master slices, and what is left to do on the client."""
 
+import functools
 import itertools
 import operator
 from collections import defaultdict
@@ -12,10 +13,12 @@ from numpy.typing import NDArray
 
 from livehist.export.contents import OVERFLOW_LABEL, lacks_variances
 from livehist.model.client_messages import OutputSelection
+from livehist.model.scaling import scale_histogram
 from livehist.model.variations import list_unshifted_categories
 from livehist.web.measured_data import DataClassifier
 from livehist.web.plots import Member, Plot, list_categories
 from livehist.web.protocol import AxisRole, Category
+from livehist.web.rebinning import BinGroups
 
 KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents`.
 
@@ -23,19 +26,46 @@ KEPT_ROLES = ("series", "x", "y")  # In the order of the dimensions of `Contents
 class Contents(NamedTuple):
     """The first dimension of every array is the member's own series. `flow` has the underflow and the overflow.
 
-    `is_absent` marks the means without entries. With `has_overflow_series`, the last series is that of the overflow.
+    `weights` is None unless the values are means. With `has_overflow_series`, the last series is that of the overflow.
     """
 
     values: NDArray[Any]
     errors: NDArray[Any] | None
     flow: NDArray[Any]
     is_nominal: NDArray[Any]
-    is_absent: NDArray[Any]
+    weights: NDArray[Any] | None
+
+    @property
+    def is_absent(self) -> NDArray[Any]:
+        """Marks the means without entries."""
+        return np.zeros(self.values.shape, bool) if self.weights is None else self.weights == 0
+
+    @np.errstate(all="ignore")
+    def merge_bins(self, groups: BinGroups, dimension: int) -> "Contents":
+        """Means that are merged lose their errors."""
+        sum_bins = functools.partial(groups.sum_bins, dimension=dimension)
+        if groups.size == 1:
+            errors, weights = (None if item is None else sum_bins(item) for item in (self.errors, self.weights))
+            return self._replace(values=sum_bins(self.values), errors=errors, weights=weights)
+        if self.weights is None:
+            errors = None if self.errors is None else np.sqrt(sum_bins(np.square(self.errors)))
+            return self._replace(values=sum_bins(self.values), errors=errors)
+        weights = sum_bins(self.weights)
+        return self._replace(values=sum_bins(self.values * self.weights) / weights, errors=None, weights=weights)
+
+    @np.errstate(all="ignore")
+    def add_sums(self, other: "Contents") -> "Contents":
+        errors = None if self.errors is None or other.errors is None else np.hypot(self.errors, other.errors)
+        return Contents(
+            self.values + other.values, errors, self.flow + other.flow, self.is_nominal | other.is_nominal, None
+        )
+
+    def select_series(self, index: int) -> "Contents":
+        return Contents(*(None if item is None else item[index] for item in self))  # type: ignore[arg-type]
 
     def reverse_bins(self, dimension: int) -> "Contents":
-        values, is_absent = np.flip(self.values, dimension), np.flip(self.is_absent, dimension)
-        errors = None if self.errors is None else np.flip(self.errors, dimension)
-        return self._replace(values=values, errors=errors, is_absent=is_absent)
+        errors, weights = (None if item is None else np.flip(item, dimension) for item in (self.errors, self.weights))
+        return self._replace(values=np.flip(self.values, dimension), errors=errors, weights=weights)
 
 
 class Totals(NamedTuple):
@@ -71,7 +101,7 @@ def _find_only_category(cells: NDArray[Any], categories: list[str], filled_label
 class MemberSelection:
     """`selection` is None if the member lacks a selected category, so that it contributes nothing.
 
-    The master also keeps the data set axis, whose bins are scaled differently. For measured data, which have no
+    The master also keeps the axis of samples, whose bins are scaled differently. For measured data, which have no
     variations, it keeps the axis of a selected variation too. Only all regions together show whether the data are
     varied, so `totals_selection` sums every axis but those of samples and variations. Simulation always shows the
     selected category.
@@ -87,12 +117,10 @@ class MemberSelection:
         self.has_overflow_series: bool = "categories" in series_axis and series_axis["overflow"]
         samples = self._samples = [""] if plot.sample_axis is None else self._list_categories(plot.sample_axis)
         self._classifier = classifier
-        self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.dataset, label)]
+        self._data_bins = [index for index, label in enumerate(samples) if classifier.is_data(member.sample, label)]
         self._variation_indexes: list[int] = []
         self._reductions: list[Any] = [self._resolve_role(index, role) for index, role in enumerate(roles)]
-        fetched_indexes = {*self._shown_indexes, *self._variation_indexes, plot.dataset_axis}
-        if self._variation_indexes:
-            fetched_indexes.add(plot.sample_axis)
+        fetched_indexes = {*self._shown_indexes, *self._variation_indexes, plot.sample_axis}
         self._fetched_indexes = [index for index in range(len(roles)) if index in fetched_indexes]
         axes: Any = tuple(
             "keep" if index in self._fetched_indexes else item for index, item in enumerate(self._reductions)
@@ -107,9 +135,30 @@ class MemberSelection:
     def get_edges(self, histogram: Any, axis_index: int) -> list[float]:
         return list(map(float, np.nan_to_num(histogram.axes[self._fetched_indexes.index(axis_index)].edges)))
 
+    def list_samples(self) -> list[str]:
+        """Return the categories of the axis of samples, or "" if there is none."""
+        return self._samples
+
+    def has_sample_entries(self, histogram: Any, sample_bin: int) -> bool:
+        if self._plot.sample_axis is None:
+            return True
+        return bool(histogram.values().take(sample_bin, self._fetched_indexes.index(self._plot.sample_axis)).any())
+
+    def scale_samples(self, histogram: Any, factors: Sequence[float]) -> Any:
+        """Multiply each of `list_samples` by its factor."""
+        scale = np.array(factors[0]) if factors else np.array(1.0)
+        if self._plot.sample_axis is not None:
+            position = self._fetched_indexes.index(self._plot.sample_axis)
+            axis, scale = histogram.axes[position], np.ones(histogram.axes[position].extent)
+            scale[axis.traits.underflow :][: axis.size] = factors
+            scale = scale.reshape(-1, *[1] * (histogram.ndim - 1 - position))
+        with np.errstate(all="ignore"):
+            variances = None if lacks_variances(histogram) else histogram.variances(flow=True) * scale**2
+            return scale_histogram(histogram, scale, variances)
+
     def is_data_series(self, label: str) -> bool:
         """Return whether the series of the category `label`, or the only one, is measured data."""
-        sample_axis, dataset = self._plot.sample_axis, self.member.dataset
+        sample_axis, dataset = self._plot.sample_axis, self.member.sample
         if sample_axis is not None and sample_axis == self._series_index:
             return self._classifier.is_data(dataset, label)
         if dataset and sample_axis is not None and isinstance(role := self._roles[sample_axis], Category):
@@ -135,8 +184,8 @@ class MemberSelection:
         shape[0] = max(1, len(category_bins))
         if self.has_overflow_series:
             bins[0], shape[0] = [*category_bins, shape[0]], shape[0] + 1
-        values, errors, is_absent = np.zeros(shape), np.zeros(shape), np.full(shape, not self._plot.is_additive)
-        contents = Contents(values, errors, np.zeros((shape[0], 2)), np.zeros(shape[0], bool), is_absent)
+        values, errors, weights = np.zeros(shape), np.zeros(shape), None if self._plot.is_additive else np.zeros(shape)
+        contents = Contents(values, errors, np.zeros((shape[0], 2)), np.zeros(shape[0], bool), weights)
         if self.selection is None:
             return contents
         has_errors = not lacks_variances(histogram)
@@ -151,8 +200,11 @@ class MemberSelection:
                 errors[np.ix_(*bins)] = np.sqrt(self._select_shown_bins(histogram, histogram.variances(flow=True)))
             values[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.values(flow=True))
             contents.flow[bins[0]] = self._compute_flow(histogram)
-            if not self._plot.is_additive:
-                is_absent[np.ix_(*bins)] = self._select_shown_bins(histogram, histogram.counts(flow=True) == 0)
+            if weights is not None:
+                cells: Any = np.asarray(
+                    histogram.view(flow=True)
+                )  # The first field is the count or the sum of weights.
+                weights[np.ix_(*bins)] = self._select_shown_bins(histogram, cells[cells.dtype.names[0]])
         return contents if has_errors else contents._replace(errors=None)
 
     def _list_categories(self, axis_index: int) -> list[str]:

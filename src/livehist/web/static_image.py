@@ -90,6 +90,10 @@ def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message |
     request = contents["request"]
     if any(isinstance(value, str) for series in contents.get("series", ()) for value in series["values"]):
         note += "\nNaN and infinite bins are not drawn"
+    if (group_count := math.prod(contents[role].get("group_size", 1) for role in "xy" if role in contents)) > 1:
+        note += f"\nEach bin merges {group_count}"
+    if contents.get("is_normalized") and contents.get("unnormalized") == []:
+        note += "\nNormalized to the luminosity"
     if (row_count := len(contents.get("rows", ()))) > MAX_TABLE_ROW_COUNT:
         note += f"\nThe first {MAX_TABLE_ROW_COUNT} of {row_count} rows"
     selected = [request["dataset"], *(role["category"] for role in request["roles"] if isinstance(role, dict))]
@@ -119,6 +123,7 @@ def _draw_slice(panel: Any, plot: Message, contents: Message, earlier: Message |
 def _index_slices(view: Message) -> dict[str, Message]:
     """Return the drawable slices by plot ID, each with `is_partial`."""
     flag = {"is_partial": any(count < size for _, count, size in view["summary"]["datasets"])}
+    flag["is_normalized"] = bool(view["summary"]["normalization"])
     return {item["request"]["plot_id"]: item | flag for item in view["slices"] if "error" not in item}
 
 
@@ -132,9 +137,9 @@ def encode_image(catalog: Message, view: Message, overlay: Message | None, setti
     slices = _index_slices(view)
     earlier_slices = _index_slices(overlay) if overlay and overlay["summary"]["id"] == settings.get("compare") else {}
     plots = [plot for plot in catalog["plots"] if plot["id"] in slices][:MAX_PANEL_COUNT]
-    row_count = math.ceil(len(plots) / COLUMN_COUNT)
+    row_count, plot_count = math.ceil(len(plots) / COLUMN_COUNT), catalog.get("plot_count", 0)
     figure = Figure(figsize=(5.5 * COLUMN_COUNT, 0.5 + 3.5 * row_count), layout="constrained")
-    omission = f"; {len(plots)} of {len(catalog['plots'])} plots" * (len(plots) < len(catalog["plots"]))
+    omission = f"; {len(plots)} of {plot_count:,} plots" * (len(plots) < plot_count)
     warning = "" if view["summary"]["is_final"] else UNFINISHED_WARNING.format(**view["summary"])
     figure.suptitle(escape_text(describe_view(view) + omission) + warning, color="red" if warning else "black")
     for number, plot in enumerate(plots, start=1):

@@ -152,3 +152,34 @@ def raise_then_pause(events):
     if events.metadata["filename"] == "dy/1.root":
         time.sleep(600)
     return len(events)
+
+
+def fill_large_map(events):
+    met, phi = events.MET_pt.to_numpy(), events.MET_phi.to_numpy()
+    histogram = hist.Hist.new.Reg(1120, 0, 112, label="met").Reg(1120, -3.5, 3.5, label="φ").Weight()
+    return {"map": histogram.fill(np.repeat(met, 50) + np.tile(np.arange(50) / 10, len(met)), np.repeat(phi, 50))}
+
+
+def fill_plots(plot_count, events):
+    histogram = hist.Hist.new.Reg(5, 0, 100, label="met").Double().fill(events.MET_pt)
+    return {f"region_{index}": {f"cut_{cut}": histogram for cut in range(100)} for index in range(plot_count // 100)}
+
+
+# The process and weight of each data set. The weighted events of the simulated ones add up to those of "muons".
+SAMPLES = {"muons": ("observed", 1), "qcd_low": ("qcd", 0.25), "qcd_high": ("qcd", 0.5), "top": ("top", 0.75)}
+SAMPLE_SIZES = {"muons": 8000, "qcd_low": 16_000, "qcd_high": 2000, "top": 4000}
+
+
+def fill_grouped_samples(events):
+    """Each chunk fills all bins equally."""
+    process, weight = SAMPLES[dataset := events.metadata["dataset"]]
+    values = np.arange(len(events)) % 5
+    histogram = hist.Hist.new.Reg(5, 0, 5).Weight().fill(values, weight=weight)
+    by_axis = hist.Hist.new.StrCat([], name="group", growth=True).Reg(5, 0, 5).Weight()
+    return {
+        "key": {process: histogram},
+        "axis": by_axis.fill(process, values, weight=weight),
+        "nested": {process: {dataset: histogram}},
+        "unweighted": {dataset: hist.Hist.new.Reg(5, 0, 5).Weight().fill(values)},
+        "sumw": {dataset: float(len(events))},
+    }

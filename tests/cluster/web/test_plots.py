@@ -123,7 +123,9 @@ def test_unscaled_plot_has_a_ratio_only_at_equal_coverage(client, server, page):
     for options, has_ratio in [({"max_events": 2000}, False), ({"fraction": 0.5}, True)]:
         (query := client.submit(fill_disagreeing_histograms, ["data", "half"], **options)).result()
         page.goto(server.get_url(query.id))
-        expect(card := show_card(page, "by process")).to_contain_text("Data / sim." if has_ratio else "No ratio")
+        page.get_by_label("scale to whole data sets").uncheck()
+        expect(card := show_card(page, "by process")).to_contain_text("Unscaled")
+        expect(card).to_contain_text("Data / sim." if has_ratio else "No ratio")
         assert ("Data / sim." in card.text_content()) == has_ratio
 
 

@@ -67,6 +67,6 @@ def test_chunked_histogram_has_the_moments_and_mixed_paths_of_a_histogram(contai
     chunk = next(item for item in plan.build_chunks(plan.all_chunks) if item.dataset == "a")
     histogram = hist.Hist.new.StrCat([], growth=True, name="dataset").Reg(1, 0, 1, name="x").Weight().fill("b", [0.5])
     expected = build_chunk_moments({"h": container(histogram)}, chunk, ["a", "b"])
-    assert len(expected) == 2
+    assert len(expected) == 3
     actual = build_chunk_moments({"h": container(ChunkedHist.from_hist(histogram))}, chunk, ["a", "b"])
     assert repr(actual) == repr(expected)  # The conversion adds axis labels.

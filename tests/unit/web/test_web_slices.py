@@ -8,6 +8,7 @@ from matplotlib.figure import Figure
 from livehist.errors import InvalidRequestError
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import QueryInfo, QueryOptions, Status
+from livehist.outputs.sample_yields import measure_yields
 from livehist.outputs.tree import Outputs
 from livehist.web.plots import PlotCatalog
 from livehist.web.protocol import Category, SliceRequest, decode_command, encode_message
@@ -18,12 +19,12 @@ from livehist.web.summaries import RateEstimator
 DATASETS = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"is_data": name == "muons"}) for name in ("dy", "muons")]
 
 
-def fetch_slice(value, roles=None, dataset=None, datasets=DATASETS):
+def fetch_slice(value, roles=None, dataset=None, datasets=DATASETS, x_range=None):
     """Return the only plot of `value` and the message that a page receives for it."""
     outputs = Outputs.from_user(value, 0)
     catalog = PlotCatalog(outputs.describe(), datasets)
-    (plot,) = catalog.plots_by_id.values()
-    resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset))
+    (plot,) = catalog.build_message()["plots"]
+    resolved = Slice(catalog, SliceRequest(plot.id, plot.default_roles if roles is None else roles, dataset, x_range))
     selected = flatten_outputs(outputs.select(resolved.selections).to_user())
     totals = index_totals(outputs.select(resolved.totals_selections).to_user(), outputs.describe())
     return plot, json.loads(encode_message(resolved.build_message(selected, {}, totals)))
@@ -129,12 +130,34 @@ def test_means_are_not_added_between_datasets():
 
 
 def test_axis_without_described_edges_is_plotted():
-    assert len(fetch_slice(hist.Hist.new.Reg(30_000, 0, 300).Double())[1]["x"]["edges"]) == 30_001
+    histogram = hist.Hist.new.Reg(30_000, 0, 300).Weight().fill(np.arange(3000) / 10, weight=2)
+    message = fetch_slice(histogram)[1]
+    expected = histogram[:: hist.rebin(8)]
+    assert message["x"]["edges"] == pytest.approx(expected.axes[0].edges)
+    assert message["series"][0]["values"] == expected.values().tolist()
+    assert message["series"][0]["errors"] == pytest.approx(np.sqrt(expected.variances()))
+
+
+def test_rebinned_profile_has_the_means_of_its_entries():
+    histogram = hist.Hist.new.Reg(8000, 0, 8000).Mean().fill([0, 1, 1, 1], sample=[2, 6, 6, 6])
+    assert fetch_slice(histogram)[1]["series"][0]["values"][:2] == [5, None]
+
+
+@pytest.mark.parametrize("x_range", [None, (-9, 2000), (100.5, 900.2), (1008.5, 3000), (5000, 6000)])
+def test_large_map_has_the_sums_of_the_visible_range(x_range):
+    histogram = hist.Hist.new.Reg(1009, 1009, 0).Reg(700, 0, 700).Double()
+    histogram[...] = np.random.default_rng(0).integers(9, size=(1009, 700))
+    message = fetch_slice(histogram, x_range=x_range)[1]
+    x_edges, y_edges = (np.round(message[role]["edges"]).astype(int) for role in "xy")
+    lower, upper = np.clip(x_range or (0, 1009), 0, 1009)
+    assert x_edges[0] <= lower and upper <= x_edges[-1] and len(message["series"][0]["values"]) <= 101_000
+    sums = np.pad(histogram.values()[::-1].cumsum(0).cumsum(1), [(1, 0), (1, 0)])[np.ix_(x_edges, y_edges)]
+    assert message["series"][0]["values"] == np.diff(np.diff(sums, axis=0)).ravel().tolist()
 
 
 def test_oversized_slice_names_the_limit():
-    _, message = fetch_slice(hist.Hist.new.Reg(1001, 0, 1).Reg(1000, 0, 1).Double())
-    assert "at most 1,000,000" in message["error"]
+    _, message = fetch_slice(hist.Hist.new.Reg(5000, 0, 1).Reg(4001, 0, 1).Int64())
+    assert "at most 20,000,000" in message["error"]
 
 
 @pytest.mark.parametrize("roles", [("x",), ("x", "x", "sum"), ("x", "y", "series"), ("x", 4, 0), ("x", -1, 0)])
@@ -250,7 +273,7 @@ def test_region_with_the_name_of_a_data_set_is_a_plot(is_region_first, datasets)
     histogram, regions = hist.Hist.new.Reg(1, 0, 1).Weight(), ["control", "dy"]
     outer_keys, inner_keys = (regions, datasets) if is_region_first else (datasets, regions)
     outputs = Outputs.from_user({key: dict.fromkeys(inner_keys, histogram) for key in outer_keys}, 0)
-    plots = PlotCatalog(outputs.describe(), DATASETS).plots_by_id.values()
+    plots = PlotCatalog(outputs.describe(), DATASETS).build_message()["plots"]
     assert [(plot.title, plot.datasets) for plot in plots] == [(region, datasets) for region in regions]
 
 
@@ -279,7 +302,7 @@ def test_data_with_their_own_variation_label_appear_under_nominal():
 @pytest.mark.parametrize(("stops", "expected"), [((1, 1), [["dy", "muons"]]), ((1, 2), [["dy"], ["muons"]])])
 def test_histograms_with_undescribed_edges_share_a_plot_if_those_are_equal(stops, expected):
     value = {item.name: hist.Hist.new.Reg(30_000, 0, stop).Double() for item, stop in zip(DATASETS, stops, strict=True)}
-    plots = PlotCatalog(Outputs.from_user(value, 0).describe(), DATASETS).plots_by_id.values()
+    plots = PlotCatalog(Outputs.from_user(value, 0).describe(), DATASETS).build_message()["plots"]
     assert [plot.datasets for plot in plots] == expected
 
 
@@ -353,14 +376,51 @@ def test_bins_of_many_data_sets_count_once():
 def test_empty_series_do_not_count_toward_the_limit():
     datasets = [DatasetInfo(f"sample{index}", "admin", "", 1, 1, 1, 0, {}) for index in range(25)]
 
-    def fetch_processes(labels):
-        new = hist.Hist.new.StrCat(list("abcdefghij"), name="process").Reg(1, 0, 1)
+    def fetch_processes(labels, axis_name="region"):
+        new = hist.Hist.new.StrCat(list("abcdefghij"), name=axis_name).Reg(1, 0, 1)
         outputs = {item.name: new.Weight().fill(labels, [0.5] * len(labels)) for item in datasets}
-        return fetch_slice(outputs, datasets=datasets)[1]
+        return fetch_slice(outputs, ("series", "x"), datasets=datasets)[1]
 
     expected = {f"{item.name} / c": [1] for item in datasets}
     assert {series["label"]: series["values"] for series in fetch_processes(["c"])["series"]} == expected
     assert "250 series" in fetch_processes(list("abcdefghij"))["error"]
+    assert [item["values"] for item in fetch_processes(["c"], "process")["series"][1:4]] == [[0], [25], [0]]
+
+
+def test_metadata_names_the_process_that_sums_data_sets():
+    processes = {"low": "qcd", "high": "qcd", "muons": "data"}
+    datasets = [DatasetInfo(name, "admin", "", 1, 1, 1, 0, {"process": label}) for name, label in processes.items()]
+    plot, message = fetch_slice(
+        {name: hist.Hist.new.Reg(1, 0, 1).Weight().fill(0) for name in processes}, datasets=datasets
+    )
+    assert plot.is_stacked
+    assert [(item["label"], item["is_data"], item["values"]) for item in message["series"]] == [
+        ("qcd", False, [2]),
+        ("data", True, [1]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("keys_by_dataset", "expected_titles"),
+    [
+        ({"dy": ["z"], "top": ["t"], "muons": ["seen"]}, ["met"]),
+        ({"dy": ["z"], "top": ["top"], "muons": ["muons"]}, ["met"]),
+        ({"dy": ["z"], "top": ["t"], "muons": ["data", "fakes"]}, ["met"]),
+        ({"dy": ["2017"], "top": ["2018"], "muons": ["2018"]}, ["2017 / met", "2018 / met"]),
+        ({"dy": ["all", "true"], "top": ["all", "true"], "muons": ["all"]}, ["all / met", "true / met"]),
+    ],
+)
+def test_keys_are_processes_only_if_they_divide_the_data_sets(keys_by_dataset, expected_titles):
+    datasets = [*DATASETS, DatasetInfo("top", "admin", "", 1, 1, 1, 0, {})]
+    outputs, sources = Outputs(), []
+    for dataset, keys in keys_by_dataset.items():
+        outputs.add_user(value := {key: {"met": hist.Hist.new.Reg(1, 0, 1).Weight().fill(0)} for key in keys}, 0)
+        sources += [(path, dataset) for path in measure_yields(value, dataset)]
+    catalog = PlotCatalog(outputs.describe(), datasets, sources=sources)
+    plots = catalog.build_message()["plots"]
+    assert [plot.title for plot in plots] == expected_titles
+    data_labels = [name for name in plots[0].datasets if catalog.create_classifier(plots[0]).is_data(name)]
+    assert data_labels == keys_by_dataset["muons"][: len(plots) == 1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a category is classified only by its name")

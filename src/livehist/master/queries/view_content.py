@@ -6,6 +6,7 @@ from livehist.master.queries.view_differences import PieceIndex
 from livehist.merging.handles import Encoding
 from livehist.model.client_messages import OutputSelection
 from livehist.model.codec import Buffer
+from livehist.model.descriptions import pack_descriptions
 from livehist.outputs.chunk_moments import select_moments
 from livehist.outputs.partial import Partial
 from livehist.transport.bulk import split_records
@@ -26,5 +27,5 @@ def encode_view_part(view: Encoding, index: int) -> tuple[PieceIndex, list[Buffe
     return PieceIndex.from_buffers(sections), split_records(sections)
 
 
-def describe_outputs(total: Partial) -> list[dict[str, Any]]:
-    return total.outputs.describe()
+def describe_outputs(total: Partial) -> list[Any]:
+    return pack_descriptions(total.outputs.describe())

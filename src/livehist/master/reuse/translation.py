@@ -7,12 +7,15 @@ from pyroaring import BitMap
 from livehist.master.reuse.matching import ChunkMap
 from livehist.model.client_messages import OutputSelection
 from livehist.model.derived import PartsByTarget
-from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY, YIELDS_KEY
 from livehist.outputs.dataset_totals import index_totals, wrap_total
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.nodes.ranks import map_ranks
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
+
+# A page needs the yields to recognize processes, also if it does not scale them.
+_PATH_SELECTIONS = [OutputSelection((MIXED_PATHS_KEY,)), OutputSelection((YIELDS_KEY,))]
 
 
 class Extract(NamedTuple):
@@ -58,9 +61,7 @@ def translate_totals(
         splits = {new_indexes[index]: entries for index, entries in source.splits.items() if index in chunks}
         total.merge(Partial(BitMap(new_indexes.values()), outputs, splits))
     for source in sources:  # The ranks of moments only order their categories, which are matched by label.
-        total.moments.merge(
-            source.moments if keeps_moments else source.moments.select([OutputSelection((MIXED_PATHS_KEY,))])
-        )
+        total.moments.merge(source.moments if keeps_moments else source.moments.select(_PATH_SELECTIONS))
     if is_unmeasured:
         total.moments.add_user({UNMEASURED_PATHS_KEY: {()}}, 0)
     return total

@@ -16,6 +16,24 @@ function hasEntries({ values, errors, flow }, { isProfile }) {
   return [...values, ...(errors ?? []), ...flow].some((value) => value !== 0);
 }
 
+function describeReduction(slice, { isProfile }) {
+  const sizes = [slice.x, slice.y].filter(Boolean).map((axis) => axis.group_size ?? 1);
+  if (sizes.every((size) => size === 1)) return [];
+  return [`Each bin is the ${isProfile ? "mean" : "sum"} of ${sizes.join(" × ")}; zoom in for finer ones.`];
+}
+
+function describeScaling({ series, uneven = [], unnormalized = [] }, summary, { isExact, isProfile }) {
+  const captions = [];
+  if (uneven.length && !isExact && series.some((item) => item.scaled)) {
+    captions.push(`Approximate shape of ${uneven.join(", ")}: its data sets are covered unequally.`);
+  }
+  if (summary.normalization && !isProfile) {
+    const names = unnormalized.join(", ");
+    captions.push(names ? `Not normalized: no single factor for ${names}.` : "Normalized to the luminosity.");
+  }
+  return captions;
+}
+
 export class HistogramCard {
   #controls = createElement("div.lh-controls");
   #chart = new ChartView(
@@ -39,7 +57,10 @@ export class HistogramCard {
   getRequest() {
     const { id, default_roles: defaultRoles, default_map_dataset: mapDataset } = this.#plot;
     const { roles = defaultRoles, dataset = roles.includes("y") ? mapDataset : null } = this.#ownSettings;
-    return { plot_id: id, roles, dataset };
+    const sizes = this.#plot.axes.filter((_, index) => ["x", "y"].includes(roles[index])).map((axis) => axis.size);
+    const isCropped = sizes.reduce((left, right) => left * right, 1) > this.#plot.max_bin_counts[sizes.length - 1];
+    const { x = null, y = null } = (isCropped && this.#ownSettings.zoom) || {};
+    return { plot_id: id, roles, dataset, x_range: x, y_range: y };
   }
 
   setPlot(plot) {
@@ -62,6 +83,7 @@ export class HistogramCard {
       const labels = slice.series.filter(predicate).map((series) => series.label);
       if (labels.length) captions.push(`${text}: ${labels.join(", ")}.`);
     }
+    captions.push(...describeReduction(slice, style), ...describeScaling(slice, current.summary, style));
     if (style.hasRatio && !slice.y && !hasUniformCoverage([current, ...(earlierSlice ? [earlier] : [])], isExact)) {
       style.hasRatio = style.isProfile; // Means do not grow with the coverage.
       if (!style.hasRatio) captions.push("No ratio: the data sets are covered unequally.");

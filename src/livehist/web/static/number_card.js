@@ -27,7 +27,7 @@ export class NumberCard {
   }
 
   getRequest() {
-    return { plot_id: this.#plot.id, roles: [], dataset: null };
+    return { plot_id: this.#plot.id, roles: [], dataset: null, x_range: null, y_range: null };
   }
 
   setPlot(plot) {

@@ -81,9 +81,10 @@ export class PlotGrid {
     if (entry.isVisible && summary) {
       const earlierView = compare && this.#earlierView?.summary.id === compare ? this.#earlierView : null;
       const earlier = earlierView && { summary: earlierView.summary, slice: earlierView.sliceByRequest.get(request) };
-      const earlierKey = earlier && [compare, earlier.summary.sequence, Boolean(earlier.slice)];
+      const earlierKey = earlier && [compare, earlier.summary.sequence, earlier.summary.normalization, !earlier.slice];
+      const settings = [isExact, plotSettings, summary.normalization];
       const layout = [large, card.element.clientWidth];
-      const key = JSON.stringify([summary.sequence, shownRequest, earlierKey, isExact, plotSettings, layout]);
+      const key = JSON.stringify([summary.sequence, shownRequest, earlierKey, settings, layout]);
       if (key !== entry.renderedKey) card.render({ ...entry.contents, earlier, isExact });
       entry.renderedKey = key;
     }

@@ -15,6 +15,7 @@ import {
 } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 import { buildAwaitedNotice, buildFailureNotices, buildProfileCards } from "./insights.js";
+import { NormalizationForm } from "./normalization_form.js";
 import { PlotGrid } from "./plot_grid.js";
 import { buildDatasetTable, buildSiteTable, buildStatistics, buildStatusNotices } from "./query_summary.js";
 
@@ -36,6 +37,7 @@ export class QueryPage {
     this.#createControlButton("Cancel", "cancel", "End the query and discard its result"),
   ];
   #comparison = createElement("span");
+  #listingNote = createElement("p.lh-note");
   #unplottedNote = createElement("p.lh-note");
   #datasetTable = createElement("div.lh-scroll");
   #siteTable = createElement("div.lh-scroll");
@@ -44,6 +46,7 @@ export class QueryPage {
   #send;
   #settings;
   #grid;
+  #normalization;
   #subscription;
   #summary;
   #diagnostics;
@@ -63,6 +66,9 @@ export class QueryPage {
     const header = createElement("header", {}, this.#title, downloadButton, this.#controlButtons);
     const setScaled = (isScaled) => settings.update({ isExact: !isScaled || undefined });
     const scaleToggle = createCheckbox("scale to whole data sets", !settings.values.isExact, setScaled);
+    this.#normalization = new NormalizationForm(settings);
+    const search = createSearchInput("Search plots", settings);
+    const toolbar = [search, scaleToggle, this.#normalization.toggle, this.#comparison];
     const coverage = [
       createCard("Coverage by data set", this.#datasetTable),
       createCard("Coverage by site", this.#siteTable),
@@ -73,7 +79,9 @@ export class QueryPage {
       this.#errorNotice,
       this.#notices,
       this.#supersededNotice,
-      createElement("div.lh-toolbar", {}, createSearchInput("Search plots", settings), scaleToggle, this.#comparison),
+      createElement("div.lh-toolbar", {}, toolbar),
+      this.#normalization.element,
+      this.#listingNote,
       this.#grid.element,
       this.#unplottedNote,
       createElement("div.lh-grid", {}, coverage),
@@ -93,6 +101,8 @@ export class QueryPage {
     if (topic === "catalog") {
       this.#grid.setPlots(message.plots);
       this.#unplottedNote.textContent = message.note;
+      this.#listingNote.textContent = message.listing_note;
+      this.#normalization.setInputs(message.normalization);
     }
     if (topic === "download" && message.viewer_id === this.#viewerId) this.#saveFile(message);
     if (this.#summary) this.#renderSummary();
@@ -105,8 +115,16 @@ export class QueryPage {
   }
 
   #subscribe(requests, changedRequests) {
-    const overlayId = this.#settings.values.compare ?? null;
-    const command = { type: "subscribe", requests, changed_requests: changedRequests, overlay_id: overlayId };
+    const { compare = null, search = "", large = null, isNormalized, normalization = {} } = this.#settings.values;
+    const command = {
+      type: "subscribe",
+      requests,
+      changed_requests: changedRequests,
+      overlay_id: compare,
+      search,
+      large_id: large,
+      normalization: isNormalized ? normalization : null,
+    };
     if (!areEqual(command, this.#subscription)) this.#send(command);
     this.#subscription = command;
   }
@@ -135,6 +153,7 @@ export class QueryPage {
     }
     this.#summary = view.summary;
     this.#grid.setView(view);
+    this.#normalization.setFactors(view.summary.normalization);
   }
 
   #renderComparison({ queries, has_more: hasMore }) {

@@ -1,4 +1,5 @@
-// What the user has chosen on a page: `search`, `isExact`, `compare`, `large`, and an object for each changed plot ID.
+// What the user has chosen on a page: `search`, `isExact`, `isNormalized`, `normalization`, `compare`, `large`, and an
+// object for each changed plot ID.
 
 export class Settings {
   onChange = () => {};
