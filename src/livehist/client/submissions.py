@@ -40,7 +40,7 @@ def build_submission(
     request = Submit(secrets.token_hex(8), name, code, {}, QueryOptions(), get_profile())
     request.source, request.submitter = describe_source(analysis, code), identify_submitter()
     request.code_key, request.requirements = compute_code_key(code, artifacts), load_requirements(requirements)
-    if paths := getattr(analysis, "__dict__", {}).get("__livehist_fileset_paths__"):
+    if hasattr(type(analysis), "__livehist_fileset_paths__") and (paths := analysis.__livehist_fileset_paths__):
         artifacts[digest := hashlib.sha256(paths).hexdigest()] = paths
         request.code = replace(code, files=(*code.files, (FILESET_PATHS_FILE, digest)))
     return request, artifacts

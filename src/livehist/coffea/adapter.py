@@ -105,6 +105,7 @@ class ProcessorAnalysis:
 
     _marks_booleans = True
     _has_fileset_paths = False
+    __livehist_fileset_paths__: bytes | None = None  # `build_submission` ships it as a file.
     _skipped_classes: ExceptionClasses = ()
 
     def __init__(
@@ -130,7 +131,7 @@ class ProcessorAnalysis:
         self._lists_columns = lists_columns
         self._skipped_classes = skipped_classes
         self._has_fileset_paths = paths_by_dataset is not None
-        self.__livehist_fileset_paths__ = paths_by_dataset and encode(paths_by_dataset)  # See `build_submission`.
+        self.__livehist_fileset_paths__ = encode(paths_by_dataset) if paths_by_dataset else None
 
     def __getstate__(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name != "__livehist_fileset_paths__"}

@@ -66,6 +66,6 @@ async def test_copy_is_refused_once_the_disk_is_known_to_hang(hang_time):
     started_at = get_time()
     service = DerivedService(Mock(), Mock(), None, is_disk_hung=lambda: get_time() >= started_at + hang_time)
     service._copy_file = lambda *_: asyncio.sleep(1000)
-    reply = await service.handle_request(Request(CopyFile(None, "source", "user"), b"", None))
+    reply = await service.handle_request(Request(CopyFile(Mock(), "source", "user"), b"", None))
     assert "does not respond" in (await reply.message).error
     assert get_time() - started_at < hang_time + 1
