@@ -16,12 +16,14 @@ from livehist.model.client_messages import MissingArtifacts, Queries, Submit
 from livehist.model.codec import encode
 from livehist.model.fileset_paths import FILESET_PATHS_FILE
 from livehist.model.queries import QueryInfo, QueryOptions
+from livehist.system.garbage_collection import pause_garbage_collection
 
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
 INLINE_ARTIFACT_BYTES = 256 << 10
 UPLOAD_BATCH_BYTES = 64 << 20
 
 
+@pause_garbage_collection()  # One full collection takes 0.2 s in a process that has imported coffea.
 def build_submission(
     analysis: Any,
     files: Iterable[str | os.PathLike[str]] = (),

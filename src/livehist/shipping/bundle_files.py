@@ -14,7 +14,7 @@ from typing import NamedTuple
 from cachetools import LRUCache
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.local_modules import ModuleCollector, list_import_roots
+from livehist.shipping.local_modules import ModuleCollector, compile_source, list_import_roots
 from livehist.shipping.pieces import compute_digests, read_pieces
 
 MAX_BUNDLE_BYTES = 2 << 30
@@ -143,10 +143,8 @@ def check_bundle_size(sizes: Mapping[str, int]) -> None:
 @functools.lru_cache(maxsize=1024)
 def _compile_module(relative_path: str, source: bytes) -> dict[str, bytes]:
     """Return the module's bytecode file by its path. Python uses it only if it has the hash of the source (PEP 552)."""
-    try:
-        code = compile(source, relative_path, "exec", dont_inherit=True, optimize=0)
-    except (SyntaxError, ValueError):
-        return {}  # The executor reports the error if the analysis imports this file.
+    if (code := compile_source(source, relative_path)) is None:
+        return {}
     path = PurePosixPath(relative_path)
     bytecode_path = path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"
     header = importlib.util.MAGIC_NUMBER + _CHECKED_HASH_FLAGS + importlib.util.source_hash(source)

@@ -2,7 +2,6 @@
 
 import ast
 import builtins
-import dis
 import random
 import sys
 import traceback
@@ -11,7 +10,7 @@ from inspect import getattr_static
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import disassemble_code, is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler, list_code_names
 
@@ -88,7 +87,7 @@ def resolve_callee(call: Setting) -> tuple[Any, Any]:
 def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
     """Return the globals and attributes to which `code` assigns a set value, without reading its own."""
     global_prefix = "" if namespace.get("__name__") == "__main__" else "."
-    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    instructions = [item for item in disassemble_code(code) if item.opname != "EXTENDED_ARG"]
     names, read_names = set(), set()
     for index, item in enumerate(instructions):
         previous = instructions[index - 1]

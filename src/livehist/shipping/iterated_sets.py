@@ -14,7 +14,7 @@ import numpy as np
 
 from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, has_address_hash
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.local_modules import iter_code_objects
+from livehist.shipping.local_modules import disassemble_code, iter_code_objects
 from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
 from livehist.shipping.set_restoration import restore_set
@@ -31,7 +31,7 @@ def _list_uses(outer_code: CodeType) -> frozenset[tuple[str, bool]]:
     uses = set()
     for code in iter_code_objects(outer_code):
         root = callee = None  # The last instruction that is no attribute access, and the one before it.
-        for item, following in itertools.pairwise(dis.get_instructions(code)):
+        for item, following in itertools.pairwise(disassemble_code(code)):
             if item.opname != "LOAD_ATTR":
                 callee, root = root, item
             is_argument = following.opname in ("CALL", "PRECALL") and following.arg == 1

@@ -55,6 +55,12 @@ def list_instructions(code: CodeType) -> list[tuple[str, int]]:
     return instructions
 
 
+@functools.lru_cache(maxsize=4096)
+def disassemble_code(code: CodeType) -> tuple[dis.Instruction, ...]:
+    """Several checks of one submission read each function, and `dis` takes 3 µs per instruction."""
+    return tuple(dis.get_instructions(code))
+
+
 def iter_imports(outer_code: CodeType, package: str | None, is_recursive: bool = True) -> Iterator[str]:
     """Yield each absolute name that an import statement in `outer_code`, or nested code, might load as a module."""
     for code in iter_code_objects(outer_code) if is_recursive else [outer_code]:
@@ -77,14 +83,20 @@ class _SourceSummary(NamedTuple):
     names: frozenset[str]
 
 
-@functools.lru_cache(maxsize=4096)
-def _analyze_source(source: bytes, package: str) -> _SourceSummary:
+@functools.lru_cache(maxsize=1024)
+def compile_source(source: bytes, relative_path: str) -> CodeType | None:
+    """Return None for an invalid file. The executor reports its error if the analysis imports it."""
     try:
-        code = compile(source, package, "exec", dont_inherit=True)
+        return compile(source, relative_path, "exec", dont_inherit=True, optimize=0)
     except (SyntaxError, ValueError):
-        return _SourceSummary(
-            [], [], frozenset(), frozenset()
-        )  # The executor reports the error if the analysis imports this file.
+        return None
+
+
+@functools.lru_cache(maxsize=4096)
+def _analyze_source(source: bytes, relative_path: str) -> _SourceSummary:
+    if (code := compile_source(source, relative_path)) is None:
+        return _SourceSummary([], [], frozenset(), frozenset())
+    package = relative_path.rpartition("/")[0].replace("/", ".")
     instructions = list_instructions(code)
     unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
     unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
@@ -233,10 +245,9 @@ class ModuleCollector:
 
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
-            package = relative_path.rpartition("/")[0].replace("/", ".")
             name = get_module_name(relative_path)
             self.summaries[name], self._path_by_module[name] = (
-                _analyze_source(path.read_bytes(), package),
+                _analyze_source(path.read_bytes(), relative_path),
                 path.absolute(),
             )
             self._pending_names += self.summaries[name].imports

@@ -25,7 +25,7 @@ import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import disassemble_code, is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
 from livehist.shipping.numba_objects import get_data_address, is_jitclass, is_jitclass_instance, list_field_values
 from livehist.shipping.output_devices import get_stream_names, is_console
@@ -56,9 +56,9 @@ def _describe_instructions(code: CodeType) -> str:
 
     IPython's autoreload compiles an edited function without the rest of its module.
     """
-    bytecode, index_by_offset = dis.Bytecode(code), {}
+    index_by_offset = {}
     instructions: list[dis.Instruction] = []
-    for instruction in bytecode:
+    for instruction in disassemble_code(code):
         index_by_offset[instruction.offset] = len(instructions)
         instructions += [] if instruction.opname in _CALL_PREPARATION_NAMES else [instruction]
 
@@ -70,7 +70,7 @@ def _describe_instructions(code: CodeType) -> str:
     steps = [(item.opname.replace("LOAD_METHOD", "LOAD_ATTR"), describe_argument(item)) for item in instructions]
     handlers = [
         [index_by_offset.get(offset) for offset in (entry.start, entry.end, entry.target)]
-        for entry in bytecode.exception_entries  # type: ignore[attr-defined]
+        for entry in dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
     ]
     return repr((steps, handlers, code.co_varnames))
 
