@@ -13,7 +13,8 @@ import pickle
 import secrets
 import sys
 import warnings
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -21,6 +22,7 @@ import awkward as ak
 import numba
 from numba.core import bytecode, caching, errors, registry, serialize, target_extension, utils
 from numba.core.compiler_lock import global_compiler_lock
+from numba.core.runtime.nrt import rtsys
 
 from livehist.analysis_state.bounds_checks import needs_bounds_checks
 from livehist.analysis_state.frozen_values import has_stale_helper, record_compilation
@@ -103,6 +105,18 @@ class _CacheChain(caching.NullCache):
         self._writable.save_overload(signature, result)
 
 
+class _KernelCacheChain(_CacheChain):
+    """Loads livehist's own kernels without numba's compiler, whose registries take 0.4 s and 70 MB to import."""
+
+    def load_overload(self, signature: object, context: Any) -> Any:
+        rtsys.initialize(context)
+        for cache in (self._read_only, self._writable):
+            with suppress(OSError):
+                if isinstance(cache, caching.Cache) and (result := cache._load_overload(signature, context)):
+                    return result
+        return None
+
+
 class SharingDispatcher(registry.CPUDispatcher):
     """The class of every `@numba.jit` function in the template and the executors."""
 
@@ -121,7 +135,8 @@ class SharingDispatcher(registry.CPUDispatcher):
         with suppress(RuntimeError):  # Neither the installation nor the home directory is writable.
             super().enable_caching()
         with suppress(RuntimeError):  # The function has no source file.
-            self._cache = _CacheChain(_open_installed_cache(self.py_func), self._cache)
+            chain_class = _KernelCacheChain if str(self.py_func.__module__).startswith("livehist.") else _CacheChain
+            self._cache = chain_class(_open_installed_cache(self.py_func), self._cache)
 
     def compile(self, signature: Any) -> Any:
         directory = self.cache_directory
@@ -174,10 +189,32 @@ def verify_dispatcher() -> bool:
     return isinstance(numba.njit(lambda: None), SharingDispatcher)
 
 
+def load_compiler() -> None:
+    """Import what numba needs for any compilation."""
+    registry.cpu_target.target_context.refresh()
+
+
+@contextmanager
+def cache_compilations(directory: Path) -> Iterator[None]:
+    """In a template, keep what libraries compile at their import in `directory`, unless that is not writable."""
+    with suppress(OSError):
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "lock").touch()
+        _share_compilations(directory)
+    try:
+        yield
+    finally:
+        SharingDispatcher.cache_directory = None
+
+
 def set_cache_directory(directory: Path) -> None:
     """Share this executor's compilations through `directory`."""
-    SharingDispatcher.cache_directory = directory
     os.environ["NUMBA_CACHE_DIR"] = numba.config.CACHE_DIR = str(directory)  # type: ignore[attr-defined]
+    _share_compilations(directory)
+
+
+def _share_compilations(directory: Path) -> None:
+    SharingDispatcher.cache_directory = directory
     # Symbol names include this counter. If forked processes continued from one value, two closures of one function
     # could get the same symbol, and a process that loads both would call the wrong one.
     bytecode.FunctionIdentity._unique_ids = itertools.count(secrets.randbits(60))

@@ -191,6 +191,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             user_processes=user_processes,
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
+            defers_warm_up=bool(pool_name),
             template_hash_secret=b"" if forbids_ptrace else bytes.fromhex(config.template_hash_secret),
             account_owner=None if config.uses_tls else ADMIN_USER,  # Whoever started this one-machine cluster.
             memory_limit_bytes=config.executor_memory_limit_bytes,

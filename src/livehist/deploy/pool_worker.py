@@ -98,7 +98,7 @@ def _build_config(
         slot_count=resources.core_count,
         memory_limit_bytes=resources.memory_bytes,
         package_index=site.package_index,
-        preload_coffea=False,  # A short job would spend 6 s on it.
+        preload_coffea=False,  # A short job would spend 2 to 5 s on it.
     )
     cache_bytes = max(1, int(CACHE_FRACTION * shutil.disk_usage(directory).free))
     defaults.column_cache_bytes = min(defaults.column_cache_bytes, cache_bytes)

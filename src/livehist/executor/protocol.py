@@ -77,6 +77,7 @@ class TemplateSettings(Struct, frozen=True):
     scratch_limit_bytes: int
     execution_log: str | None
     account_owner: str | None  # The user whose analyses may read the home directory.
+    defers_warm_up: bool = False  # Until `WarmUpTemplate`.
     is_confined: bool = False  # The template of an environment starts through `confine_command`.
     renewed_paths: list[str] = field(default_factory=list_renewed_credential_paths)  # In the worker's environment.
 
@@ -94,6 +95,10 @@ class ForkTemplate(Struct, frozen=True, tag=True):
     """Sent with the descriptor of the new template's channel. `libraries` are keys of `MODULES_BY_LIBRARY`."""
 
     libraries: frozenset[str]
+
+
+class WarmUpTemplate(Struct, frozen=True, tag=True):
+    """Do the work that only makes later executors start sooner, which takes about a second."""
 
 
 class ForkExecutor(Struct, frozen=True, tag=True):

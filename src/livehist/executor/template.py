@@ -2,6 +2,7 @@
 
 import ctypes
 import faulthandler
+import functools
 import gc
 import mmap
 import multiprocessing
@@ -34,7 +35,7 @@ _MAX_DESCRIPTOR_COUNT = 16
 _MAX_SOCKET_DIRECTORY_BYTES = 107 - len("/pymp-12345678/listener-12345678")  # The limit is that of AF_UNIX.
 _REAP_INTERVAL_SECONDS = 0.002
 _ORPHAN_INTERVAL_SECONDS = 0.1
-_REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor
+_REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor | protocol.WarmUpTemplate
 
 
 def _kill_process_group(pid: int) -> None:
@@ -89,8 +90,11 @@ class Template:
         if self._settings.execution_log is not None:
             self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
         warm_up.warm_up_libraries()
-        self._sample = SampleRun(self._library_objects)
-        self._freeze_heap()
+        if self._settings.defers_warm_up:
+            self._library_objects.add_modules()
+            gc.freeze()
+        else:
+            self._warm_up()
         if self._settings.is_confined:
             os.dup2(sys.stdout.fileno(), sys.stderr.fileno())  # The daemon reads errors only during the start.
 
@@ -122,12 +126,20 @@ class Template:
             self._channel.send(protocol.ChildState(self._fork_executor(request, descriptors)))
         elif isinstance(request, protocol.ForkTemplate):
             self._channel.send(protocol.ChildState(self._fork_template(request.libraries, descriptors[0])))
+        elif isinstance(request, protocol.WarmUpTemplate):
+            self._warm_up()
+            self._channel.send(protocol.ChildState(self._pid))
         else:
             exit_code = self._kill_executor(request.pid, request.wait_seconds)
             self._channel.send(protocol.ChildState(request.pid, exit_code))
 
-    def _freeze_heap(self) -> None:
-        """Keep the executors' garbage collections away from the pages that they share with this process."""
+    @functools.cached_property
+    def _sample(self) -> SampleRun:
+        return SampleRun(self._library_objects)
+
+    def _warm_up(self) -> None:
+        """Do what executors would repeat, and keep their garbage collections away from the pages that they share."""
+        numba_cache.load_compiler()
         self._sample.specialize_code()
         self._library_objects.add_modules()
         gc.collect()
@@ -144,7 +156,7 @@ class Template:
                 self._channel, self._pid = BlockingChannel(channel_descriptor), os.getpid()
                 self._children, self._killed_children, self._template_pids = set(), set(), []
                 warm_up.preload_libraries(libraries)
-                self._freeze_heap()
+                self._warm_up()
                 self.serve_requests()
             finally:
                 os._exit(1)

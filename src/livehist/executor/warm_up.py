@@ -1,5 +1,6 @@
 """Work that is done before the first run: imports, first calls, kernel loading and page faults."""
 
+import hashlib
 import importlib
 import sys
 from collections.abc import Callable, Iterable
@@ -7,7 +8,8 @@ from contextlib import suppress
 
 import numpy as np
 
-from livehist.environment.profile import build_profile_environment
+from livehist.analysis_state.numba_cache import cache_compilations
+from livehist.environment.profile import build_profile_environment, encode_profile, get_profile
 from livehist.events import reader
 from livehist.executor.executor import REQUEST_TYPES
 from livehist.executor.patches import install_patches
@@ -17,6 +19,7 @@ from livehist.model.codec import get_decoder
 from livehist.outputs import partial
 from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.query_environment import QueryEnvironment
+from livehist.system.access_rules import get_user_cache_directory
 from livehist.system.linux import HUGE_PAGE_BYTES
 
 _PRELOADED_MODULES = (
@@ -32,10 +35,12 @@ _SPARE_HEAP_DELAY_SECONDS = 2.0
 
 def preload_libraries(libraries: Iterable[str]) -> None:
     earlier_names = set(sys.modules)
-    for library in sorted(libraries):
-        with suppress(Exception):  # The executor reports it to the user.
-            for name in MODULES_BY_LIBRARY[library]:
-                importlib.import_module(name)
+    profile_key = hashlib.sha256(encode_profile(get_profile()).encode()).hexdigest()[:16]
+    with cache_compilations(get_user_cache_directory() / f"numba-{profile_key}"):  # coffea compiles for 3 s.
+        for library in sorted(libraries):
+            with suppress(Exception):  # The executor reports it to the user.
+                for name in MODULES_BY_LIBRARY[library]:
+                    importlib.import_module(name)
     install_patches(sys.modules.keys() - earlier_names)
 
 

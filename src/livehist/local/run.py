@@ -109,6 +109,7 @@ class _LocalPool:
             idle_executors_per_slot=2,
             template_hash_secret=get_hash_secret() if can_set_hash_secret() else b"",
             shortens_calls=False,
+            defers_warm_up=True,
         )
         atexit.register(self._close, os.getpid())
         self._run_coroutine(self._pool.start())

@@ -7,6 +7,7 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
@@ -27,6 +28,7 @@ T = TypeVar("T")
 MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
 RETRY_DELAY_SECONDS = 0.5
+WARM_UP_DELAY_SECONDS, MAX_WARM_UP_DELAY_SECONDS = 2.0, 30.0  # Of a deferred one. It waits for idle slots.
 MAX_LIBRARY_SET_COUNT = 1024
 
 
@@ -47,6 +49,7 @@ class ExecutorLauncher:
     ) -> None:
         self._template_hash_secret = _normalize_secret(template_hash_secret)
         self.templates = Templates(settings, hash_secret=self._template_hash_secret)
+        self._defers_warm_up, settings = settings.defers_warm_up, replace(settings, defers_warm_up=False)
         self.environments = EnvironmentTemplates(settings, environment_store, self._template_hash_secret)
         self._code_store = code_store
         self._trusted_users = trusted_users
@@ -59,7 +62,8 @@ class ExecutorLauncher:
 
     async def start(self, can_start_spare: Callable[[], bool], preloads_coffea: bool) -> None:
         self._code_store.clear()
-        await run_all(self._add_spare() for _ in range(self._spare_count))
+        await self.templates.get_template()
+        await run_all(self._add_spare() for _ in range(0 if self._defers_warm_up else self._spare_count))
         self.start_task(self._replace_spares(can_start_spare))
         self.start_task(self._limit_unseeded_templates())
         if preloads_coffea and "coffea" in get_profile() and can_start_spare():
@@ -166,7 +170,17 @@ class ExecutorLauncher:
     async def _add_spare(self) -> None:
         self._spares.append(await self._fork_executor(await self.templates.get_template(), is_spare=True))
 
+    async def _warm_up_template(self, is_idle: Callable[[], bool]) -> None:
+        for _ in range(round(MAX_WARM_UP_DELAY_SECONDS / WARM_UP_DELAY_SECONDS)):
+            await asyncio.sleep(WARM_UP_DELAY_SECONDS)
+            if is_idle():
+                break
+        with suppress(LivehistError, OSError):  # The next template starts warm.
+            await self.templates.warm_up()
+
     async def _replace_spares(self, can_start_spare: Callable[[], bool]) -> None:
+        if self._defers_warm_up:
+            await self._warm_up_template(can_start_spare)
         while True:
             if len(self._spares) >= self._spare_count or not can_start_spare():
                 self.spare_check_due.clear()

@@ -95,7 +95,7 @@ class ExecutorPool:
     `memory_limit_bytes` bounds what one executor allocates, and `scratch_limit_bytes` its temporary files. An executor
     that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker. Code with
     `template_hash_secret` runs from the templates that start with the pool. Without `shortens_calls`, slow chunks are
-    divided only to avoid a timeout.
+    divided only to avoid a timeout. `defers_warm_up` halves the start, for a node whose first query is already waiting.
     """
 
     def __init__(
@@ -125,6 +125,7 @@ class ExecutorPool:
         preloads_coffea: bool = False,
         template_hash_secret: bytes = b"",
         shortens_calls: bool = True,
+        defers_warm_up: bool = False,
     ) -> None:
         self._shortens_calls = shortens_calls
         self._preloads_coffea = preloads_coffea
@@ -164,6 +165,7 @@ class ExecutorPool:
             scratch_limit_bytes=scratch_limit_bytes or _compute_scratch_limit(code_root.parent, slot_count),
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
             account_owner=account_owner,
+            defers_warm_up=defers_warm_up,
         )
         self._total_scratch_bytes = self._settings.scratch_limit_bytes * max(MIN_SCRATCH_SHARE_COUNT, slot_count)
         code_store = CodeStore(code_root, fetch_artifacts)
@@ -187,7 +189,7 @@ class ExecutorPool:
         return self._launcher.templates.isolation
 
     async def start(self) -> None:
-        """Return once the template and the spares are warm. The calling thread must outlive the pool."""
+        """Return once the template and the spares are ready. The calling thread must outlive the pool."""
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         for root in self._roots.values():

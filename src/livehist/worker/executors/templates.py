@@ -144,6 +144,11 @@ class Templates:
             self._template_by_libraries[libraries] = template
             return template
 
+    async def warm_up(self) -> None:
+        """End the deferral in the settings."""
+        self._settings = replace(self._settings, defers_warm_up=False)
+        await (await self.get_template()).call(protocol.WarmUpTemplate())
+
     def evict_template(self) -> bool:
         """End the least recently used library template without executors, or return False if there is none."""
         for libraries, template in self._template_by_libraries.items():
