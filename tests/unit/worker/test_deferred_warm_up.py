@@ -1,7 +1,6 @@
 """A template that forks executors before it has warmed up."""
 
 import asyncio
-import sys
 
 import awkward as ak
 import numba
@@ -12,7 +11,7 @@ from tests.unit.pool_fixtures import start_node
 
 
 def has_compiler(_events):
-    return int("numba.cpython.randomimpl" in sys.modules)
+    return int(numba.core.entrypoints._already_initialized)
 
 
 def sum_vectors(events):
