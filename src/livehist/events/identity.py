@@ -26,6 +26,7 @@ from livehist.events.backends.byte_ranges import Part, extract_ranges
 from livehist.events.backends.interface import ByteRange, FileHandle
 from livehist.events.backends.local import MAX_NEWLY_CACHED_BYTES, LocalFile
 from livehist.events.index.extents import compute_extent_checksums
+from livehist.events.index.file_index import CHECKSUM_BATCH_BYTES
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord
 
@@ -33,7 +34,6 @@ END_BYTES = 512 << 10
 SAMPLE_COUNT = 32
 SAMPLE_BYTES = 8 << 10
 
-_HASH_BLOCK_BYTES = 1 << 20
 _REQUEST_BYTES = 4 << 20
 _DIRECT_READAHEAD_COUNT = 3
 _SCOPE_BYTES = 8
@@ -60,7 +60,7 @@ def _iter_blocks(handle: FileHandle, readahead_count: int) -> Iterator[Buffer]:
     size, read_ranges = handle.size, handle.read_ranges
     if isinstance(handle, LocalFile) and size > MAX_NEWLY_CACHED_BYTES and not handle.is_cached(0, size):
         read_ranges, readahead_count = handle.read_directly, _DIRECT_READAHEAD_COUNT
-    block_size = _REQUEST_BYTES if readahead_count else _HASH_BLOCK_BYTES
+    block_size = _REQUEST_BYTES if readahead_count else CHECKSUM_BATCH_BYTES
     requests = ([(offset, min(block_size, size - offset))] for offset in range(0, size, block_size))
     if not readahead_count or size <= block_size:
         yield from itertools.chain.from_iterable(map(read_ranges, requests))

@@ -26,10 +26,10 @@ INTERPRETATION_VERSION = 3
 TYPE_REVISION = 1
 FILE_ADDRESS_SPAN = 1 << 48  # Offsets from n times this on address `FileIndex.external_files[n - 1]`.
 EMBEDDED_OFFSET = 1 << 62  # Offsets from here on address `FileIndex.embedded_baskets` instead of the file.
+CHECKSUM_BATCH_BYTES = 1 << 20
 
 _SURROGATE = re.compile("[\udc80-\udcff]")
 _INTEGER = np.dtype("<i8")
-_CHECKSUM_BATCH_BYTES = 512 << 10
 
 _schemas: LruCache[Schema] = LruCache(MAX_SCHEMA_COUNT)
 
@@ -177,17 +177,26 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, dict=True, tag=INT
         return [(offset, size) for offset, size, _ in rows[samples].tolist()]
 
     def add_checksums(self, read_ranges: ReadRanges) -> "FileIndex":
-        """Return a copy with `checksums`. This reads every block, in file order, with one call for neighbours."""
-        rows = self.tables.rows.reshape(-1, 3)
-        order = np.argsort(rows[:, 0])[: np.count_nonzero(rows[:, 0] < EMBEDDED_OFFSET)]
-        batch_numbers = rows[order, 0] // _CHECKSUM_BATCH_BYTES
-        checksums = np.zeros(len(rows), "<u8")
-        for batch in np.split(order, np.flatnonzero(np.diff(batch_numbers)) + 1):
+        """Return a copy with `checksums`. It reads the blocks in file order, those within one aligned MiB together."""
+        offsets, sizes, _ = self.tables.rows.reshape(-1, 3).T
+        order = np.argsort(offsets)[: np.count_nonzero(offsets < EMBEDDED_OFFSET)]
+        starts, stops = offsets[order], offsets[order] + sizes[order]
+        numbers = starts // CHECKSUM_BATCH_BYTES
+        is_alone = (stops <= starts) | (numbers != (stops - 1) // CHECKSUM_BATCH_BYTES)
+        firsts = np.flatnonzero((np.diff(numbers, prepend=-2) != 0) | is_alone | np.roll(is_alone, 1))
+        bases, lengths = starts[firsts], np.diff(firsts, append=len(order))
+        slices = map(slice, *((item - bases.repeat(lengths)).tolist() for item in (starts, stops)))
+        values: list[int] = []
+        for base, stop, count in zip(*(x.tolist() for x in (bases, np.maximum.reduceat(stops, firsts), lengths)), strict=True):
+            batch = list(itertools.islice(slices, count))
             try:
-                checksums[batch] = list(map(xxhash.xxh3_64_intdigest, read_ranges(rows[batch, :2].tolist())))
+                values += map(xxhash.xxh3_64_intdigest, map(memoryview(*read_ranges([(base, stop - base)])).__getitem__, batch))
             except ReadError:
-                if (rows[batch, 0] < FILE_ADDRESS_SPAN).all():  # An absent external file affects only its branches.
+                if base < FILE_ADDRESS_SPAN:  # An absent external file affects only its branches.
                     raise
+                values += [0] * count
+        checksums = np.zeros(len(offsets), "<u8")
+        checksums[order] = np.array(values, "<u8")
         return msgspec.structs.replace(self, checksums=memoryview(checksums.tobytes()))
 
 
