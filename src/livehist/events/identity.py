@@ -36,6 +36,7 @@ SAMPLE_BYTES = 8 << 10
 
 _REQUEST_BYTES = 4 << 20
 _DIRECT_READAHEAD_COUNT = 3
+_CACHE_PROBE_COUNT = 8
 _SCOPE_BYTES = 8
 _CONTENT_SCOPE = bytes(_SCOPE_BYTES)
 _BASKETS_SCOPE = b"baskets".ljust(_SCOPE_BYTES)
@@ -55,10 +56,16 @@ def compute_fingerprint(handle: FileHandle) -> bytes:
     return xxhash.xxh3_128_digest(b"".join(handle.read_ranges(list_sampled_ranges(handle.size))), seed=handle.size)
 
 
+def _is_cached(handle: LocalFile) -> bool:
+    """Reading a file of which only a part is cached would evict the cached parts of the next ones."""
+    part_size = handle.size // _CACHE_PROBE_COUNT
+    return all(handle.is_cached(index * part_size, part_size or 1) for index in range(_CACHE_PROBE_COUNT))
+
+
 def _iter_blocks(handle: FileHandle, readahead_count: int) -> Iterator[Buffer]:
     """A small or cached path has the kernel's readahead, and blocks that fit in the CPU's cache."""
     size, read_ranges = handle.size, handle.read_ranges
-    if isinstance(handle, LocalFile) and size > MAX_NEWLY_CACHED_BYTES and not handle.is_cached(0, size):
+    if isinstance(handle, LocalFile) and size > MAX_NEWLY_CACHED_BYTES and not _is_cached(handle):
         read_ranges, readahead_count = handle.read_directly, _DIRECT_READAHEAD_COUNT
     block_size = _REQUEST_BYTES if readahead_count else CHECKSUM_BATCH_BYTES
     requests = ([(offset, min(block_size, size - offset))] for offset in range(0, size, block_size))

@@ -10,6 +10,7 @@ import struct
 import time
 from collections.abc import Callable, Sequence
 
+import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -57,7 +58,7 @@ class BulkSocket:
                 self._transfer_all(self._socket.send, memoryview(record))
                 release_pages(record)
             return
-        cipher, scratch = AESGCM(key), memoryview(bytearray(max(map(len, records)) + _TAG_BYTES))
+        cipher, scratch = AESGCM(key), np.empty(max(map(len, records)) + _TAG_BYTES, np.uint8).data
         for index, record in enumerate(records):
             ciphertext = scratch[: len(record) + _TAG_BYTES]
             cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), record, None, ciphertext)
@@ -69,7 +70,7 @@ class BulkSocket:
             for part in iter_slices([destination]):
                 self._transfer_all(self._receive_into, part)
             return
-        cipher, scratch = AESGCM(bulk.key), memoryview(bytearray(max(bulk.record_sizes) + _TAG_BYTES))
+        cipher, scratch = AESGCM(bulk.key), np.empty(max(bulk.record_sizes) + _TAG_BYTES, np.uint8).data
         for index, size in enumerate(bulk.record_sizes):
             ciphertext = scratch[: size + _TAG_BYTES]
             self._transfer_all(self._receive_into, ciphertext)

@@ -41,6 +41,7 @@ class Caller:
         payload: Sequence[Buffer],
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
+        destination: memoryview | None = None,
     ) -> Response:
         size = count_bytes(payload)
         check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
@@ -56,7 +57,7 @@ class Caller:
                 await run_all(add_connection() for _ in range(stripe_count - 1))
                 outcome = await _exchange_stripes(connections, message, payload, timeout)
             else:
-                outcome = await _exchange(connections[0], message, payload, timeout)
+                outcome = await _exchange(connections[0], message, payload, timeout, destination=destination)
             if outcome is None:
                 raise ProtocolError("the request was accepted, but not answered")
         except (OSError, ProtocolError) as error:
@@ -105,6 +106,7 @@ async def _exchange(
     payload: Sequence[Buffer],
     timeout: float,
     stripe: Stripe | None = None,
+    destination: memoryview | None = None,
 ) -> Response | Failure | None:
     """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
     await connection.send_envelope(message, payload, timeout, stripe)
@@ -113,7 +115,7 @@ async def _exchange(
         pass
     match frame:
         case Envelope() as envelope:
-            payloads = [await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)]
+            payloads = [await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout, destination)]
             response = codec.decode(await connection.receive_message(envelope, timeout, payloads), Message)
             return Response(response, payloads[0], tuple(payloads[1:]))
         case Failure() as failure:

@@ -52,12 +52,12 @@ class Connection:
     async def receive_body(self, size: int, timeout: float) -> Frame:
         return frames.decode_body(await self.stream.read_exactly(size, timeout))
 
-    async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float) -> Buffer:
+    async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float, destination: memoryview | None = None) -> Buffer:
         if envelope.bulk is None:
             return envelope.inline_payload
         size = sum(envelope.bulk.record_sizes)
         check_payload_size(size, max_bytes)
-        payload = await allocate_payload(size)
+        payload = destination if destination is not None and len(destination) == size else await allocate_payload(size)
         await self.receive_bulk(envelope.bulk, payload, timeout)
         return payload
 

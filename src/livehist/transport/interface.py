@@ -82,12 +82,14 @@ class Network(Protocol):
         *,
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
+        destination: memoryview | None = None,
     ) -> Response:
         """Call the handler at `address`, and raise any `LivehistError` that it raises.
 
         Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds. That timeout starts
         again if `is_peer_stalled()` holds when it expires; TCP still detects a peer that is lost or accepts no bytes.
         Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
+        A large payload of the size of `destination` is received there. After a cancellation, a part may still arrive.
         """
 
     async def open_connection(self, address: str) -> None:

@@ -51,8 +51,10 @@ class TcpNetwork:
         *,
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
+        destination: memoryview | None = None,
     ) -> Response:
-        return await self._caller.call(self._routes.get(address, address), message, payload, timeout, is_peer_stalled)
+        address = self._routes.get(address, address)
+        return await self._caller.call(address, message, payload, timeout, is_peer_stalled, destination)
 
     async def open_connection(self, address: str) -> None:
         await self._caller.open_connection(self._routes.get(address, address))

@@ -90,16 +90,26 @@ class LocalFile:
         if stamp != self.stamp:
             raise StaleHandleError(f"{self._path} changed while it was being read")
 
+    def read_concatenation(self, ranges: Sequence[ByteRange]) -> Buffer:
+        """Like `read_ranges`, into one buffer."""
+        buffer, position = np.empty(sum(size for _, size in ranges), np.uint8).data, 0
+        with self.open_descriptor(is_direct=False) as descriptor:
+            for offset, size in ranges:
+                position += os.preadv(descriptor, [buffer[position : position + size]], offset)
+        if position != len(buffer):
+            raise StaleHandleError(f"{self._path} changed while it was being read")
+        return buffer
+
     def read_directly(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
-        """Like `read_ranges`, but past the page cache if the file system allows that. The offsets must be aligned."""
-        buffers = [allocate_aligned_buffer(size).data for _, size in ranges]
+        """Like `read_ranges`, but past the page cache if the file system allows that."""
+        buffers: list[Buffer] = []
         with contextlib.suppress(ReadError):
             with self.open_descriptor(is_direct=True) as descriptor:
-                counts = [
-                    os.preadv(descriptor, [buffer], item[0]) for buffer, item in zip(buffers, ranges, strict=True)
-                ]
-            if all(count >= size for count, (_, size) in zip(counts, ranges, strict=True)):
-                return [buffer[:size] for buffer, (_, size) in zip(buffers, ranges, strict=True)]
+                for offset, size in ranges:
+                    buffer = allocate_aligned_buffer((skipped := offset % DIRECT_ALIGNMENT) + size).data
+                    buffers.append(buffer[: os.preadv(descriptor, [buffer], offset - skipped)][skipped:][:size])
+            if list(map(len, buffers)) == [size for _, size in ranges]:
+                return buffers
         return self.read_ranges(ranges)
 
     def is_cached(self, offset: int, size: int) -> bool:
