@@ -1,5 +1,6 @@
 """Deadlines and retries for requests to storage servers."""
 
+import contextlib
 import functools
 import random
 import time
@@ -104,10 +105,23 @@ def _wait_for_attempts(futures: list[Future[T]], timeout: float) -> T:
     raise TimeoutError
 
 
-def call_with_retries(request: Callable[[Attempt], T], url: str, byte_count: int = 0) -> T:
+def _wait_while_working(futures: list[Future[T]], timeout: float, deadline: float, is_working: Callable[[], bool]) -> T:
+    """Like `_wait_for_attempts`. After `timeout`, wait for the oldest until `deadline`, as long as `is_working()`."""
+    while True:
+        with contextlib.suppress(TimeoutError):
+            return _wait_for_attempts(futures, timeout)
+        if not futures or time.monotonic() >= deadline or not is_working():
+            raise TimeoutError
+        futures[:], timeout = futures[:1], min(timeout, deadline - time.monotonic())
+
+
+def call_with_retries(
+    request: Callable[[Attempt], T], url: str, byte_count: int = 0, is_working: Callable[[], bool] = bool
+) -> T:
     """Call `request` until it succeeds within its deadline. A `ThrottledError` does not count as an attempt.
 
-    An attempt that misses its deadline continues in its thread beside the next, and the first result counts.
+    An attempt that misses its deadline continues in its thread beside the next, and the first result counts. After the
+    last attempt, the first is awaited for its whole `max_response_seconds` while the server `is_working` on it.
     """
     server = urlsplit(url).netloc
     is_open = any(time.monotonic() < _outage_deadlines.get(key, 0.0) for key in (server, url))
@@ -138,7 +152,8 @@ def call_with_retries(request: Callable[[Attempt], T], url: str, byte_count: int
         try:
             limit = max(timeout, compute_timeout(byte_count), 0.0 if failure_count else policy.max_response_seconds)
             futures.append(start_call(functools.partial(attempt_request, Attempt(failure_count, limit))))
-            return _wait_for_attempts(futures, timeout)
+            deadline = started_at + policy.max_response_seconds * (failure_count + 1 == policy.attempt_count)
+            return _wait_while_working(futures, timeout, deadline, is_working)
         except ThrottledError as error:
             # The jitter separates the executors that were throttled together, whose global generators are seeded.
             backoff_seconds = (policy.backoff_seconds + throttled_seconds / 4) * random.SystemRandom().uniform(1, 2)

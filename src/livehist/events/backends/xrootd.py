@@ -91,10 +91,22 @@ def _encode_stamp(status: Any) -> bytes:
     return b"%d %d" % (status.size, status.modtime)
 
 
-def _request_host_type(location: str) -> int:
-    protocol = _call_server(location, _open_file_system(URL(location)).protocol)
+def _request_host_type(location: str, timeout: float = 0.0) -> int:
+    protocol = _call_server(location, _open_file_system(URL(location)).protocol, timeout=timeout)
     # XRootD clients up to 6.2.0 leave both fields in network byte order. A protocol version has 16 bits.
     return int(socket.ntohl(protocol.hostinfo) if protocol.version > 0xFFFF else protocol.hostinfo)
+
+
+def _is_cache(location: str) -> bool:
+    """Return whether the server answers, and fetches its files from an origin, which can take minutes.
+
+    This needs a connection of its own, since a server answers the requests of one in order.
+    """
+    url = URL(location)
+    with contextlib.suppress(ReadError, TransientError):
+        host_type = _request_host_type(f"{url.protocol}://probe@{url.hostname}:{url.port}", PING_TIMEOUT)
+        return bool(host_type & (_IS_CACHE | _IS_PROXY))
+    return False
 
 
 def _is_replaced(file: Any, status: Any) -> bool:
@@ -207,7 +219,7 @@ class XrootdFile:
             return result
 
         try:
-            return call_with_retries(attempt_operation, self._url, byte_count)
+            return call_with_retries(attempt_operation, self._url, byte_count, functools.partial(_is_cache, self._url))
         except ReadError:
             self._file = None
             raise
