@@ -20,7 +20,6 @@ TESTED_VERSIONS = {
     "hist": ("2.11", "2.12"),
     "numpy": ("2.4",),
     "vector": ("1.8", "1.9"),
-    "xrootd": ("6.2",),
 }
 
 

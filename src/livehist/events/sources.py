@@ -6,7 +6,7 @@ import math
 import os
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, nullcontext
 from typing import Protocol, TypeGuard
 
 import numpy as np
@@ -14,14 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from livehist.errors import ReadError
-from livehist.events.backends.interface import (
-    ByteRange,
-    CopyingHandle,
-    FileHandle,
-    ReadRanges,
-    StaleHandleError,
-    get_backend,
-)
+from livehist.events.backends.interface import ByteRange, FileHandle, ReadRanges, StaleHandleError, get_backend
 from livehist.events.backends.local import LocalFile
 from livehist.events.backends.preloaded import PreloadedFile
 from livehist.events.external_files import read_across_files
@@ -46,7 +39,6 @@ from livehist.model.catalog_messages import ScanDepth
 from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.model.urls import strip_credentials
-from livehist.system.linux import write_buffers
 
 ReadCachedBlocks = Callable[[BlockRequest], list[Buffer]]  # Returns one entry of the column cache per block range.
 # Takes a function that reads the file, the file's size and its fingerprint.
@@ -403,14 +395,6 @@ class FileSource:
         except StaleHandleError:
             self._reopen_file()
         return self.handle.read_ranges(ranges)
-
-    def copy_ranges(self, ranges: Sequence[ByteRange], descriptor: int, offset: int) -> None:
-        """Concatenate `ranges` at `offset` of a memory file. Raises `OSError` if that is not writable."""
-        with suppress(StaleHandleError):
-            handle = self.handle
-            if isinstance(handle, CopyingHandle) and handle.copy_ranges(self._check_ranges(ranges), descriptor, offset):
-                return
-        write_buffers(descriptor, self.read_ranges(ranges), offset)
 
     def read_index(self) -> Buffer | None:
         return self.identity.index if self.identity.file_index else None

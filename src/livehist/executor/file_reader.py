@@ -34,7 +34,7 @@ from livehist.system import isolation
 from livehist.system.anonymous_access import Confinement
 from livehist.system.channel import BlockingChannel
 from livehist.system.fork_server import ForkServer
-from livehist.system.linux import set_parent_death_signal
+from livehist.system.linux import set_parent_death_signal, write_buffers
 from livehist.tasks import NICE_INCREMENT
 
 MAX_OPEN_FILE_COUNT = 16
@@ -97,13 +97,14 @@ def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
 
 
 def _copy_ranges(source: FileSource, request: CopyFileRanges, buffer_descriptor: int) -> None:
+    """An attempt that has timed out may still receive bytes, so only those that a read has returned are copied."""
     offset = request.buffer_offset
     for ranges in split_ranges(unpack_ranges(request.extents)):
+        buffers = source.read_ranges(ranges)
         try:
-            source.copy_ranges(ranges, buffer_descriptor, offset)
-        except (OSError, ValueError) as error:
-            raise ReadError(f"cannot write to the executor's buffer: {error}") from error
-        offset += sum([size for _, size in ranges])
+            offset = write_buffers(buffer_descriptor, buffers, offset)
+        except OSError as error:
+            raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
 
 
 def _execute_request(channel: BlockingChannel, buffer_descriptors: list[int]) -> list[Buffer]:

@@ -2,7 +2,7 @@
 
 import importlib
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol, cast, runtime_checkable
+from typing import NamedTuple, Protocol, cast
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.model.codec import Buffer
@@ -21,12 +21,6 @@ class StaleHandleError(ReadError):
 
 class AccessDeniedError(ReadError):
     """The server denies access to the URL."""
-
-
-@runtime_checkable
-class CopyingHandle(Protocol):
-    def copy_ranges(self, ranges: Sequence[ByteRange], descriptor: int, offset: int) -> bool:
-        """Receive the concatenation of `ranges` at `offset` of a memory file, or return False without a request."""
 
 
 class DirectoryEntry(NamedTuple):

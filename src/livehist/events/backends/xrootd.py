@@ -29,10 +29,8 @@ from livehist.events.backends.interface import (
 )
 from livehist.events.backends.retries import Attempt, ServerError, TransientError, call_with_retries, compute_timeout
 from livehist.events.backends.threads import map_concurrently, start_call
-from livehist.events.backends.xrootd_mapping import IS_SUPPORTED, MappedRegion
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
-from livehist.system.linux import write_buffers
 
 # A server's default limits are 1024 elements per vector read and 2 MiB - 16 bytes per element.
 MAX_ELEMENT_COUNT = 1024
@@ -247,40 +245,13 @@ class XrootdFile:
             self.close()
             return 0.0
 
-    def _check_stamp(self, file: Any) -> None:
-        if _encode_stamp(_call_server(self._url, functools.partial(file.stat, force=True))) != self.stamp:
-            raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
-
     def _read_elements(self, elements: list[ByteRange], file: Any, timeout: float) -> list[Part]:
         chunks = _call_server(self._url, file.vector_read, elements, timeout=timeout).chunks
-        self._check_stamp(file)
+        if _encode_stamp(_call_server(self._url, functools.partial(file.stat, force=True))) != self.stamp:
+            raise StaleHandleError(f"{strip_credentials(self._url)} changed while it was being read")
         if [(chunk.offset, len(chunk.buffer)) for chunk in chunks] != elements:
             raise TransientError("the server returned other ranges than those requested")
         return [(chunk.offset, chunk.buffer) for chunk in chunks]
-
-    def _copy_batch(self, descriptor: int, elements: list[ByteRange], offset: int, byte_count: int) -> None:
-        """Only one attempt receives into the file. Any other is copied there once that one can no longer write."""
-        attempt_numbers = itertools.count()
-
-        def read_elements(file: Any, timeout: float) -> list[Part]:
-            if next(attempt_numbers) or not region.receive_elements(file, elements, timeout):
-                return self._read_elements(elements, file, timeout)
-            self._check_stamp(file)
-            return []
-
-        with contextlib.closing(MappedRegion(descriptor, offset, byte_count)) as region:
-            parts = self._call_with_file(read_elements, byte_count)
-        write_buffers(descriptor, [content for _, content in parts], offset)
-
-    def copy_ranges(self, ranges: Sequence[ByteRange], descriptor: int, offset: int) -> bool:
-        """Implements `CopyingHandle`."""
-        if not IS_SUPPORTED or any(start + size > later for (start, size), (later, _) in itertools.pairwise(ranges)):
-            return False
-        batches = batch_ranges(coalesce_ranges(ranges, 0, MAX_ELEMENT_BYTES), MAX_ELEMENT_COUNT, MAX_VECTOR_BYTES)
-        sizes = [sum([size for _, size in batch]) for batch in batches]
-        items = list(zip(batches, itertools.accumulate(sizes, initial=offset), sizes, strict=False))
-        map_concurrently(lambda item: self._copy_batch(descriptor, *item), items, MAX_CONCURRENT_READ_COUNT)
-        return True
 
     def _read_batch(self, elements: list[ByteRange]) -> list[Part]:
         byte_count = sum([size for _, size in elements])
