@@ -34,7 +34,7 @@ class ServiceNetwork:
         self.fault = None
         self.call_count = 0
 
-    async def call(self, address, message, payload=(), *, timeout):
+    async def call(self, address, message, payload=(), *, timeout, destination=None):
         self.call_count += 1
         if self.fault is not None:
             await self.fault()

@@ -12,7 +12,7 @@ from livehist.catalog.friends import list_with_friends
 from livehist.catalog.manifests import list_read_problems, list_replicas
 from livehist.catalog.names import CatalogEntry
 from livehist.errors import LivehistError
-from livehist.events.identity import awaits_hashing
+from livehist.events.identity import awaits_hashing, get_checksum_scope
 from livehist.events.index.file_index import INTERPRETATION_VERSION
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.files import FileRecord, is_url
@@ -35,7 +35,8 @@ def _has_stale_indexes(entry: CatalogEntry) -> bool:
 
 def _select_files(files: Sequence[FileRecord], has_stale_indexes: bool) -> list[FileRecord]:
     def has_stored_index(file: FileRecord) -> bool:
-        return bool(file.index_digest) or not is_url(file.replicas[0])
+        """A file that only its storage's checksum identifies is indexed at its first use, without being hashed."""
+        return (bool(file.index_digest) or not is_url(file.replicas[0])) and not get_checksum_scope(file.revisions)
 
     return [
         file

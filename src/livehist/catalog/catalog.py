@@ -6,6 +6,7 @@ import functools
 import itertools
 import math
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
@@ -85,6 +86,7 @@ class Catalog:
         self.entries = EntryTable()
         self._unregistered_by_blob = TTLCache[str, DatasetInfo](MAX_UNREGISTERED_COUNT, RETENTION_SECONDS)
         self._blob_bytes_by_user = TTLCache[str, int](math.inf, USAGE_CACHE_SECONDS, get_time)
+        self._new_bytes_by_user = Counter[str]()  # Of the file lists since that count.
         self.known_roots: set[str] = set()
         self._superseded_blobs: set[str] = set()
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -117,7 +119,7 @@ class Catalog:
     ) -> DatasetInfo:
         async with self.manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
-        self._blob_bytes_by_user.pop(user, None)
+        self._new_bytes_by_user[user] += sum_blob_bytes([info.manifest_blob])
         return info
 
     def get_unregistered_dataset(self, name: str, manifest_blob: str, user: str) -> DatasetInfo:
@@ -283,7 +285,8 @@ class Catalog:
                 names += entry.list_blobs()
                 names += self.url_indexes.list_table_blobs(entry.index_table_blob)
             byte_count = self._blob_bytes_by_user[user] = sum_blob_bytes(names)
-        return byte_count
+            del self._new_bytes_by_user[user]
+        return byte_count + self._new_bytes_by_user[user]
 
     async def _migrate_entry(self, entry: CatalogEntry) -> None:
         """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""

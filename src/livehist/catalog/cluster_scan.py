@@ -4,8 +4,8 @@ import asyncio
 import glob
 import itertools
 import posixpath
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -344,9 +344,9 @@ class ClusterScan:
         unmatched_indexes = sorted(absolute_indexes - {index for index, _ in matches})
         # An absolute pattern names one replica, and the logical name finds the others.
         named_replicas = _list_replicas(listings)
-        await self._add_matches(
-            listings, [(index, glob.escape(name)) for index, name in matches if not is_url(name)], roots
-        )
+        other_roots = [root for root in roots if not set(listings[root].matches).issuperset(matches)]
+        variants = [(index, glob.escape(name)) for index, name in matches if other_roots and not is_url(name)]
+        await self._add_matches(listings, variants, other_roots)
         self._further_replicas = _list_replicas(listings) - named_replicas
         urls = [(index, patterns[index]) for index in unmatched_indexes if is_url(patterns[index])]
         await self._add_matches(listings, urls, [EXTERNAL_ROOT])
@@ -453,39 +453,47 @@ class ClusterScan:
         known_files = {**(url_cache.known_files if url_cache else {}), **(derived_files or {})}
         self.total_count += sum(len(files[root]) for root in listings)
 
+        queues = {root: deque(files[root]) for root in listings}
+        sites_by_root = {root: self._list_scanning_sites(root, listings[root]) for root in listings if queues[root]}
+
         def choose_batch_size(root: str) -> int:
             listing = listings[root]
             size = (
                 listing.server_count * BACKGROUND_FILES_PER_SERVER
                 if depth is ScanDepth.BACKGROUND_CONTENT
-                else listing.batch_size
+                else max(1, listing.batch_size // len(sites_by_root[root]))
             )
             url_count = MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES)
             return min(size, max(url_count, 1)) if root == EXTERNAL_ROOT else size
 
-        def build_batches(roots: list[str]) -> Iterator[FilesByRoot]:
-            remaining_files = {root: iter(files[root]) for root in roots}
-            while batch := {
-                root: items
-                for root in roots
-                if (items := list(itertools.islice(remaining_files[root], choose_batch_size(root))))
-            }:
-                yield batch
+        def take_files(root: str) -> list[tuple[str, str]]:
+            return [queues[root].popleft() for _ in range(min(len(queues[root]), choose_batch_size(root)))]
 
-        async def describe_batches(site: str, batches: Iterator[FilesByRoot]) -> None:
-            for batch in batches:
+        async def describe_batches(site: str) -> None:
+            roots = [root for root, sites in sites_by_root.items() if site in sites]
+            while batch := {root: take_files(root) for root in roots if queues[root]}:
                 requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
                 payload = await self._call_site(site, ScanSite("describe", list(batch), depth), encode(requests))
                 for root, result in decode(payload, dict[str, Descriptions]).items():
                     self._max_index_bytes = max([self._max_index_bytes, *map(len, result.indexes.values())])
                     if url_cache is not None:
                         await run_all(url_cache.add_index(*item) for item in result.indexes.items())
-                    descriptions[root].extend(replace(result, indexes={}))
-                    self.described_count += len(batch[root])
+                    descriptions[root].extend(replace(result, indexes={}, postponed=[]))
+                    queues[root].extendleft(reversed(result.postponed))
+                    self.described_count += len(batch[root]) - len(result.postponed)
 
-        site_batches = [(site, build_batches(roots)) for site, roots in self._group_by_site(listings).items()]
-        await run_all(describe_batches(site, batches) for site, batches in site_batches * BATCHES_IN_FLIGHT)
+        sites = list(dict.fromkeys(itertools.chain(*sites_by_root.values())))
+        await run_all(map(describe_batches, sites * BATCHES_IN_FLIGHT))
         return descriptions
+
+    def _list_scanning_sites(self, root: str, listing: Listing) -> list[str]:
+        """Hashing a file stores its index at the site, which would otherwise hash it again at its first query."""
+        sites = self._get_sites().items() if listing.verifies_checksums else ()
+        return list(
+            dict.fromkeys(
+                [self._site_by_root[root], *(site for site, item in sites if item and root in item.root_names)]
+            )
+        )
 
     async def _call_site(self, site: str, message: ScanSite, payload: bytes) -> Buffer:
         """Repeat the call for `UNREACHABLE_TIMEOUT` after its first failure."""

@@ -37,6 +37,11 @@ def join_location(root_location: str, name: str) -> str:
     return f"{path.removesuffix('/')}/{name}{parameters}"
 
 
+def resolve_location(root_location: str, name: str) -> str:
+    """Like `join_location`, but resolve the root's own links, since the location is the key of the file's index."""
+    return join_location(root_location if is_url(root_location) else os.path.realpath(root_location), name)
+
+
 def _remove_parent_components(location: str, pattern: str) -> str:
     """Return the relative `pattern` without each `..` that stays inside the storage root `location`."""
     parts = pattern.split("/")

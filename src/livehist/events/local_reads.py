@@ -16,9 +16,9 @@ from numpy.typing import NDArray
 from livehist.errors import ReadError
 from livehist.events.backends.local import (
     DIRECT_ALIGNMENT,
-    MAX_NEWLY_CACHED_BYTES,
     MIN_DENSE_RANGE_BYTES,
     LocalFile,
+    PageCacheShare,
     allocate_aligned_buffer,
 )
 from livehist.events.decoding.kernels import can_cache_kernels, merge_ranges
@@ -31,7 +31,7 @@ MAX_GAP_BYTES = 4 << 10
 
 _PREAD, _ADVISE = (get_function_address(libc, name) for name in ("pread", "posix_fadvise"))
 _WILL_NEED = os.POSIX_FADV_WILLNEED
-_newly_cached_bytes = 0
+_page_cache_share = PageCacheShare()
 
 
 @numba.njit(
@@ -106,12 +106,9 @@ class LocalRead:
         return (self._buffer, self._positions) if is_read else None
 
     def _exceeds_page_cache(self, byte_count: int, is_reused: bool) -> bool:
-        global _newly_cached_bytes
+        offset, size = self._extents[len(self._extents) // 2].tolist()
         with self._track_read:
-            if self._handle.is_cached(*self._extents[len(self._extents) // 2].tolist()):
-                return False
-        _newly_cached_bytes += byte_count
-        return _newly_cached_bytes > MAX_NEWLY_CACHED_BYTES * (2 if is_reused else 1)
+            return not _page_cache_share.admit_read(self._handle, (offset, size), byte_count, is_reused)
 
     def _read_buffer(self) -> bool:
         size, starts_readahead = self._handle.size, self._is_sparse and len(self._extents) > 1

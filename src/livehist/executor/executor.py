@@ -352,7 +352,7 @@ class Executor:
                 return
         if spec.next_chunk is not None and position + MAX_READAHEAD_COUNT >= len(spec.chunks):
             with suppress(ReadError):
-                source = self._sources.open_path(*spec.next_chunk)
+                source = self._sources.open_next_chunk(*spec.next_chunk)
                 for part in self._read_limit.predict_first_calls(spec.next_chunk[0]):
                     self._reader.prefetch(source, part.file, part.start, part.stop)
 

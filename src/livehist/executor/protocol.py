@@ -5,6 +5,7 @@ import sys
 from typing import Annotated
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.errors import ReadError
@@ -173,7 +174,7 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
     hints: ReadHints = ReadHints()
     is_divisible: bool = False  # The run may end with a `ChunkDivision`.
     is_timing: bool = False  # The run only measures the `CallCost` of its chunk.
-    next_chunk: tuple[Chunk, FileLocation] | None = None  # A path that the next run will probably begin with.
+    next_chunk: tuple[Chunk, FileLocation | None] | None = None  # The next run will probably begin with it.
     sum_ids: list[int] = []  # The executor frees its other held sums.
     new_sum_id: int = 0  # It holds the outputs of a faultless run under this ID, if they are within the next limit.
     max_held_bytes: int = 0
@@ -183,6 +184,12 @@ class RunSpec(Struct, frozen=True, array_like=True, tag=True):
         if not 0 <= position < len(self.chunks):
             raise ReadError(f"the run has no chunk at position {position}")
         return self.chunks[position]
+
+    def append_next_chunk(self) -> "RunSpec":
+        """Return the run as the daemon serves its reads."""
+        if self.next_chunk is None:
+            return self
+        return replace(self, chunks=[*self.chunks, self.next_chunk[0]], locations=[*self.locations, self.next_chunk[1]])
 
 
 class CallCost(Struct, frozen=True, array_like=True):

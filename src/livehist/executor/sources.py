@@ -248,11 +248,15 @@ class RunSources:
             self._daemon_sources[file].set_cached(has_cached_blocks or is_reused or self._caches_first_reads)
         return source
 
-    def open_path(self, chunk: Chunk, location: FileLocation) -> Source:
-        """Open a file of a later run. The selected chunk is at fault if that hangs."""
+    def open_next_chunk(self, chunk: Chunk, location: FileLocation | None) -> Source:
+        """Open the file of `RunSpec.next_chunk`. The selected chunk is at fault if that hangs."""
+        assert self._selected_source is not None
+        tracker = self._selected_source.track_read
+        if location is None or is_url(location.location):
+            (source := DaemonSource(self._channel, tracker, len(self._spec.chunks))).set_cached(False)
+            return source
         if chunk.file not in self._sources:
-            assert self._selected_source is not None
-            with self._selected_source.track_read:
+            with tracker:
                 self._sources[chunk.file] = open_source(location.location, chunk.file, location.index_directory)
         return self._sources[chunk.file]
 

@@ -16,7 +16,7 @@ from livehist.events.files import describe_file
 from livehist.events.formats.parser import translate_errors
 from livehist.events.index.file_index import FileIndex
 from livehist.events.index.store import IndexStore
-from livehist.events.listing import join_location
+from livehist.events.listing import join_location, resolve_location
 from livehist.file_service.checksums import compute_content_revision
 from livehist.file_service.derived_usage import DiskUsage
 from livehist.model.codec import Buffer
@@ -71,7 +71,7 @@ def _have_equal_content(path: Path, other_path: str) -> bool:
 
 def _delete_file(root: StorageRoot, usage: DiskUsage, name: str) -> None:
     path = Path(join_location(root.location, name))
-    IndexStore(str(path), parse_tree_name(name), root.index_directory).delete()
+    IndexStore(resolve_location(root.location, name), parse_tree_name(name), root.index_directory).delete()
     usage.unlink_file(path)
 
 
@@ -143,7 +143,11 @@ class _DirectoryUpload:
 
         with translate_errors(name):
             file = describe_file(
-                str(path), name, parse_tree_name(name), self._root.index_directory, indexer=adopt_index
+                resolve_location(self._root.location, name),
+                name,
+                parse_tree_name(name),
+                self._root.index_directory,
+                indexer=adopt_index,
             )
         return replace(file, replicas=(self._root.name,))
 

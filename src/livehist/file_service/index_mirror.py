@@ -11,7 +11,7 @@ from cachetools import LRUCache
 
 from livehist.errors import LivehistError, ReadError
 from livehist.events.index.store import IndexStore, StoredIndex, decode_record, encode_record
-from livehist.events.listing import join_location
+from livehist.events.listing import resolve_location
 from livehist.model.catalog_messages import GetStoredIndex
 from livehist.model.chunks import Chunk
 from livehist.model.files import FileRecord, StorageRoot
@@ -23,7 +23,7 @@ _REMEMBERED_FILE_COUNT = 100_000
 
 
 def _open_store(root: StorageRoot, name: str, tree: str) -> IndexStore:
-    return IndexStore(join_location(root.location, name), tree, root.index_directory)
+    return IndexStore(resolve_location(root.location, name), tree, root.index_directory)
 
 
 def load_stored_index(root: StorageRoot, request: GetStoredIndex) -> bytes:
@@ -63,4 +63,4 @@ class IndexMirror:
             async with self._permits:
                 response = await self._network.call(self._get_parent_address(), request, timeout=CALL_TIMEOUT_SECONDS)
             if stored := decode_record(response.payload, StoredIndex):
-                await asyncio.to_thread(_open_store(root, file.name, file.tree).save, stored)
+                await asyncio.to_thread(lambda: _open_store(root, file.name, file.tree).save(stored))

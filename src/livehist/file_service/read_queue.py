@@ -5,12 +5,15 @@ import contextlib
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import numpy as np
 
 from livehist.errors import ReadError
 from livehist.file_service.remote import READ_TIMEOUT
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
+
+T = TypeVar("T")
 
 THREAD_COUNT = 8
 MAX_BYTES_IN_FLIGHT = 512 << 20
@@ -27,8 +30,11 @@ class ReadQueue:
         self._reservation_lock = asyncio.Lock()
         self._released = asyncio.Event()
 
-    async def run_read(self, expected_byte_count: int, read: Callable[[], list[Buffer]]) -> Buffer:
-        """Return the concatenated result of `read`. Its bytes count as in flight until the transport drops it."""
+    async def run_call(self, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, function)
+
+    async def run_read(self, expected_byte_count: int, read: Callable[[], list[Buffer]]) -> list[Buffer]:
+        """Return the buffers of `read`. Their bytes count as in flight until the transport drops the first."""
         loop = asyncio.get_running_loop()
         reserved_bytes = max(expected_byte_count, MIN_RESERVED_BYTES)
         await self._reserve_bytes(reserved_bytes)
@@ -37,17 +43,18 @@ class ReadQueue:
             with contextlib.suppress(RuntimeError):  # The loop is closed.
                 loop.call_soon_threadsafe(self._release_bytes, byte_count)
 
-        def read_content() -> Buffer:
+        def read_content() -> list[Buffer]:
             try:
-                content = np.frombuffer(b"".join(read()), np.uint8)  # Unlike bytes, it supports weak references.
+                buffers = read() or [b""]
             except BaseException:
                 schedule_release(reserved_bytes)
                 raise
-            held_bytes = min(reserved_bytes, max(len(content), MIN_RESERVED_BYTES))
+            held_bytes = min(reserved_bytes, max(count_bytes(buffers), MIN_RESERVED_BYTES))
             if held_bytes < reserved_bytes:
                 schedule_release(reserved_bytes - held_bytes)
-            weakref.finalize(content, schedule_release, held_bytes)
-            return content.data
+            first = np.frombuffer(buffers[0], np.uint8)  # Unlike bytes, it supports weak references.
+            weakref.finalize(first, schedule_release, held_bytes)
+            return [first.data, *buffers[1:]]
 
         # A cancelled read must still run, since only then is its reservation released.
         return await asyncio.shield(loop.run_in_executor(self._threads, read_content))

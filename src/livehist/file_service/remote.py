@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from typing import Any
 
 from livehist.errors import LivehistError, ReadError
 from livehist.events.index.block_ranges import BlockRange, unpack_buffers
@@ -25,14 +26,15 @@ _NO_REQUESTER = Requester()
 
 
 async def _request_read(
-    network: Network, address: str, message: ReadRanges | ReadIndex | ReadBlocks, payload: Buffer
+    network: Network, address: str, message: ReadRanges | ReadIndex | ReadBlocks, payload: Buffer, **options: Any
 ) -> Buffer:
+    """`options` are those of `Network.call`. A call with probes can be cancelled, so it gets no `destination`."""
     try:
         if is_derived_root(message.root):
             return await call_with_probes(
                 network, address, message, payload, ProbeFileService(), READ_TIMEOUT, DERIVED_PROBE_TIMEOUT
             )
-        return (await network.call(address, message, [payload], timeout=READ_TIMEOUT)).payload
+        return (await network.call(address, message, [payload], timeout=READ_TIMEOUT, **options)).payload
     except ReadError:
         raise
     except LivehistError as error:
@@ -46,9 +48,10 @@ async def read_remote_ranges(
     file: FileRecord,
     ranges: Sequence[tuple[int, int]],
     requester: Requester = _NO_REQUESTER,
+    **options: Any,
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return await _request_read(network, address, ReadRanges(root, file, requester), encode(ranges))
+    return await _request_read(network, address, ReadRanges(root, file, requester), encode(ranges), **options)
 
 
 async def read_remote_blocks(

@@ -23,13 +23,13 @@ from livehist.events.files import scan_file
 from livehist.events.identity import compute_fingerprint, has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
 from livehist.events.index.store import IndexStore, encode_record
-from livehist.events.listing import join_location
+from livehist.events.listing import resolve_location
 from livehist.events.sources import REGISTRATION_DEPTHS, BuildIndex
 from livehist.file_service.matching import match_patterns
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, TaskResult, build_exit_result, encode_line
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.derived import is_derived_root
-from livehist.model.files import FileRecord
+from livehist.model.files import FileRecord, is_url
 from livehist.system.fork_server import ForkServer
 
 _BACKGROUND_NICE_INCREMENT = 19
@@ -81,15 +81,16 @@ def _reuse_stored_index(store: IndexStore, known_file: FileRecord | None) -> Bui
 
 
 def _describe_file(task: DescribeTask) -> TaskResult:
-    location = task.name if task.root is None else join_location(task.root.location, task.name)
     if task.root is None:
         return _describe_url(task)
+    location = resolve_location(task.root.location, task.name)
     index_directory, indexer = task.root.index_directory, None
     if is_derived_root(task.root.name):
         indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory), task.known_file)
     uses_checksum = task.root.verifies_checksums
-    file, _ = scan_file(location, task.name, task.tree, index_directory, task.depth, indexer, uses_checksum)
-    return TaskResult(file=file)
+    file, stored = scan_file(location, task.name, task.tree, index_directory, task.depth, indexer, uses_checksum)
+    is_reusable = not (is_url(location) or indexer or task.depth is ScanDepth.REPEATED_CONTENT)
+    return TaskResult(file=file, stamp=stored.stamp if is_reusable else b"")
 
 
 def run_task(task: ListTask | DescribeTask) -> TaskResult:

@@ -45,6 +45,7 @@ class TaskResult(Struct):
     stored_index: bytes = b""
     is_outage: bool = False  # See `StorageOutageError`.
     has_answered: bool = False
+    stamp: bytes = b""  # Of a path. A scan of its header gives `file` for as long as it has this stamp.
 
 
 class ScannerSlots:

@@ -8,21 +8,23 @@ import math
 import secrets
 from collections.abc import Callable, Sequence
 
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.backends.credentials import allow_bearer_token
-from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile
+from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile, PageCacheShare
 from livehist.events.cache.column_cache import ColumnCache
 from livehist.events.index.block_ranges import BlockRange, check_request_size, list_byte_ranges, pack_buffers
 from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.index.store import keep_more_indexes
-from livehist.events.listing import join_location
+from livehist.events.listing import join_location, resolve_location
 from livehist.events.sources import FileSource, is_local, open_source
 from livehist.file_service.index_mirror import load_stored_index
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
+from livehist.file_service.recent_scans import RecentScans
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.file_service.user_processes import UserProcesses, UserSession
@@ -49,21 +51,29 @@ from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
 from livehist.system import hung_paths
-from livehist.tasks import run_all
+from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Reply, Request
 
 URLS_PER_PROCESS = 64
-FILES_PER_PROCESS = 16
+FILES_PER_PROCESS = 64
+# A site's answer waits for all its roots, so a slow one postpones its other files after this long.
+MAX_DESCRIBE_SECONDS = 3.0
+MAX_JOB_COUNT = 1024
 MAX_CONCURRENT_USER_READS = 16
 MAX_LOADED_INDEX_BYTES = 128 << 20
 
 _NO_INDEX = b"".join(pack_buffers([b""]))
 
 
-def _read_ranges(ranges: list[tuple[int, int]], source: FileSource) -> list[Buffer]:
+def _read_ranges(ranges: list[tuple[int, int]], share: PageCacheShare, source: FileSource) -> list[Buffer]:
     """A disk gets all small ranges at once. For large ones, the kernel's own readahead has cheaper pages."""
-    if isinstance(source.handle, LocalFile) and sum(size for _, size in ranges) < len(ranges) * MIN_DENSE_RANGE_BYTES:
-        source.handle.start_readahead(ranges)
+    if isinstance(handle := source.handle, LocalFile) and ranges and min(size for _, size in ranges) > 0:
+        with contextlib.suppress(ReadError):  # `source` reopens the file, or names the fault.
+            if (byte_count := sum(size for _, size in ranges)) < len(ranges) * MIN_DENSE_RANGE_BYTES:
+                handle.start_readahead(ranges)
+            elif not share.admit_read(handle, ranges[len(ranges) // 2], byte_count):
+                return handle.read_directly(ranges)
+            return [handle.read_concatenation(ranges)]
     return source.read_ranges(ranges)
 
 
@@ -96,6 +106,8 @@ class FileService:
         root_paths = [path for root in storage_roots for path in root.list_local_paths()]
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
         self._read_queues = {name: ReadQueue() for name in self._roots}
+        self._page_cache_shares = LRUCache[Requester, PageCacheShare](MAX_JOB_COUNT)
+        self._recent_scans = RecentScans()
 
     def start(self) -> None:
         keep_more_indexes(MAX_LOADED_INDEX_BYTES)
@@ -122,10 +134,11 @@ class FileService:
                 async with self._user_read_permits:
                     parts = await serve_user_read(session, self.index_requests, user_root, read, request.payload)
                 return Reply(payload=parts, is_urgent=True)
-            case ReadRanges(root, file):
+            case ReadRanges(root, file, requester):
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
-                return await self._read_file(root, file, byte_count, functools.partial(_read_ranges, ranges))
+                share = self._page_cache_shares.setdefault(requester, PageCacheShare())
+                return await self._read_file(root, file, byte_count, functools.partial(_read_ranges, ranges, share))
             case ReadBlocks(root, file):
                 block_ranges = decode(request.payload, list[BlockRange])
                 byte_count = check_request_size(list_byte_ranges(block_ranges))
@@ -174,14 +187,19 @@ class FileService:
         batch_size = self._count_scanners(task.root) * (FILES_PER_PROCESS if task.root else URLS_PER_PROCESS)
         if task.root is None:  # A scanner of URLs is trusted only with its matches.
             return Listing(result.listing.matches, batch_size)
-        return replace(result.listing, batch_size=batch_size, supports_globs=not is_http_url(task.root.location))
+        supports_globs, is_verifying = not is_http_url(task.root.location), task.root.verifies_checksums
+        return replace(
+            result.listing, batch_size=batch_size, supports_globs=supports_globs, verifies_checksums=is_verifying
+        )
 
     async def _describe_files(
         self, root_name: str, files: list[FileRequest], depth: ScanDepth, user: str
     ) -> Descriptions:
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
-        descriptions = Descriptions()
+        descriptions, deadline = Descriptions(), get_time() + MAX_DESCRIBE_SECONDS
+        if root is not None and depth is ScanDepth.HEADER:
+            descriptions.files, files = await self._recent_scans.split_files(root, files, self._read_queues[root_name])
         tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
         remaining_tasks, scanners = iter(tasks), self._select_scanners(root, user)
 
@@ -201,9 +219,12 @@ class FileService:
             descriptions.files.append(replace(result.file, name=task.name, index_digest=index_digest))
 
         # A request queues only one task per process, so that concurrent registrations alternate.
-        async def describe_remaining_files() -> None:
+        async def describe_remaining_files(root: StorageRoot) -> None:
             for task in remaining_tasks:
-                add_result(task, await scanners.run_task(task))
+                add_result(task, result := await scanners.run_task(task))
+                self._recent_scans.record_scan(root, task.name, task.tree, result.stamp, result.file)
+                if get_time() > deadline:
+                    break
 
         async def describe_urls(shard: list[DescribeTask]) -> None:
             for task, result in zip(shard, await self._url_scanner.run_tasks(shard, user), strict=True):
@@ -213,8 +234,9 @@ class FileService:
         if root is None and depth < ScanDepth.CONTENT:
             count = min(count, math.ceil(len(tasks) / MAX_CONCURRENT_URL_SCANS))
         await run_all(
-            describe_remaining_files() if root else describe_urls(tasks[index::count]) for index in range(count)
+            describe_remaining_files(root) if root else describe_urls(tasks[index::count]) for index in range(count)
         )
+        descriptions.postponed = [(task.name, task.tree) for task in remaining_tasks] if root else []
         return descriptions
 
     def _read_blocks(self, source: FileSource, file: FileRecord, block_ranges: list[BlockRange]) -> list[Buffer]:
@@ -249,12 +271,14 @@ class FileService:
         hung_paths.check_path(location := join_location(root.location, file.name))
 
         def read_source() -> list[Buffer]:
-            with contextlib.closing(open_source(location, file, root.index_directory)) as source:
+            with contextlib.closing(
+                open_source(resolve_location(root.location, file.name), file, root.index_directory)
+            ) as source:
                 return read(source)
 
         timer = asyncio.get_running_loop().call_later(hung_paths.HANG_TIMEOUT_SECONDS, hung_paths.start_probe, location)
         try:
-            content = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
+            payload = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
         finally:
             timer.cancel()
-        return Reply(payload=[content], is_urgent=True)
+        return Reply(payload=payload, is_urgent=True)

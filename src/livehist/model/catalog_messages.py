@@ -49,6 +49,7 @@ class Listing(Struct):
     empty_directories: list[str] = []
     outside_matches: list[tuple[int, str]] = []
     has_only_replicas: bool | Literal["inferred"] = False
+    verifies_checksums: bool = False
     denial: str = ""  # Why the user's credential could not look up some logical name, which then has no match here.
 
 
@@ -81,17 +82,22 @@ class Outage(Struct, frozen=True, array_like=True):
 
 
 class Descriptions(Struct):
-    """Each requested file has either a record in `files` or a message that names it in `problems`."""
+    """Each requested file has either a record in `files` or a message that names it in `problems`.
+
+    A file service that runs out of time returns the (name, tree) of the others as `postponed`.
+    """
 
     files: list[FileRecord] = []
     problems: list[str] = []
     indexes: dict[str, bytes] = {}  # By `FileRecord.index_digest`.
     outages: list[Outage] = []  # Some of the `problems`.
+    postponed: list[tuple[str, str]] = []
 
     def extend(self, other: "Descriptions") -> None:
         self.files += other.files
         self.problems += other.problems
         self.outages += other.outages
+        self.postponed += other.postponed
         self.indexes |= other.indexes
 
 

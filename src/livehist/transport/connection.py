@@ -52,7 +52,9 @@ class Connection:
     async def receive_body(self, size: int, timeout: float) -> Frame:
         return frames.decode_body(await self.stream.read_exactly(size, timeout))
 
-    async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float, destination: memoryview | None = None) -> Buffer:
+    async def receive_payload(
+        self, envelope: Envelope, max_bytes: int, timeout: float, destination: memoryview | None = None
+    ) -> Buffer:
         if envelope.bulk is None:
             return envelope.inline_payload
         size = sum(envelope.bulk.record_sizes)

@@ -53,6 +53,7 @@ class SimulatedCluster:
         self.servers_by_site = defaultdict(dict)
         self.names_by_root = {}
         self.silent_addresses = set()
+        self.max_count_by_root = {}  # Of one request. Its other files are postponed.
         self.described_counts = Counter()
         self.server_locks = defaultdict(asyncio.Lock)
         self.metadata, self.blob_store = MemoryMetadataStore({}), MemoryBlobStore()
@@ -100,13 +101,14 @@ class SimulatedCluster:
             content = b"".join(reply.payload)
         elif isinstance(message, ListFiles):
             names = self.names_by_root[message.root] if decode(payload, list[str]) else []
-            content = encode(Listing([(0, name) for name in names], 16))
+            content = encode(Listing([(0, name) for name in names], 16, verifies_checksums=message.root == "verifying"))
         elif isinstance(message, DescribeFiles):
-            files = [build_record(name) for name, *_ in decode(payload, list[FileRequest])]
+            requests, count = decode(payload, list[FileRequest]), self.max_count_by_root.get(message.root, 1000)
+            files = [build_record(name) for name, *_ in requests[:count]]
             async with self.server_locks[address]:
                 await asyncio.sleep(len(files) * self.seconds_per_file)
             self.described_counts[address] += len(files)
-            content = encode(Descriptions(files))
+            content = encode(Descriptions(files, postponed=[item[:2] for item in requests[count:]]))
         if address in self.silent_addresses:
             await asyncio.Event().wait()
         return content
@@ -122,6 +124,28 @@ async def test_node_local_roots_are_scanned_in_parallel():
     await asyncio.sleep(0.1)
     assert sum(lock.locked() for lock in cluster.server_locks.values()) == 600
     assert (await registration).file_count == cluster.described_counts.total() == 20_400
+
+
+@run_with_virtual_clock
+async def test_postponed_files_are_described_once():
+    cluster = SimulatedCluster()
+    for root in "fast", "slow":
+        cluster.add_root("cern", root, file_count=40)
+    cluster.max_count_by_root["slow"] = 3
+    await cluster.start_leader()
+    assert (await cluster.register_dataset()).file_count == cluster.described_counts.total() == 80
+
+
+@pytest.mark.parametrize(("root", "expected_count"), [("verifying", 6), ("hashed", 2)])
+@run_with_virtual_clock
+async def test_files_of_a_verifying_root_are_spread_over_all_sites(root, expected_count):
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", root, file_count=600)
+    for site in "cern", "desy", "fnal":
+        cluster.servers_by_site[site][root] = [f"{site}:{index}" for index in range(2)]
+    await cluster.start_leader()
+    assert (await cluster.register_dataset()).file_count == cluster.described_counts.total() == 600
+    assert len(cluster.described_counts) == expected_count
 
 
 @run_with_virtual_clock

@@ -443,6 +443,21 @@ def test_late_response_counts_and_extends_the_next_deadlines(monkeypatch):
     is_finished.set()
 
 
+@pytest.mark.parametrize("working_count", [1, 3])
+def test_attempts_continue_while_a_silent_server_is_working(monkeypatch, working_count):
+    def is_working():
+        checks.append(None)
+        if len(checks) == 3:
+            is_finished.set()
+        return len(checks) <= working_count
+
+    monkeypatch.setattr(retries, "POLICY", retries.RetryPolicy(base_timeout_seconds=0.1, backoff_seconds=0.01))
+    checks, is_finished, url = [], threading.Event(), f"root://cache{working_count}.invalid/a.root"
+    with contextlib.nullcontext() if working_count == 3 else pytest.raises(ReadError, match="in 4 attempts"):
+        assert retries.call_with_retries(lambda _: is_finished.wait(60), url, 0, is_working)
+    is_finished.set()
+
+
 def test_xrootd_redirector_is_asked_for_another_data_server_than_a_hung_one(xrootd_server, monkeypatch):
     from livehist.events.backends import xrootd
 

@@ -13,11 +13,19 @@ from livehist.events.index.file_index import FileIndex, IndexBuilder
 from livehist.events.index.planning import plan_prefetch
 from livehist.events.index.store import IndexStore, decode_record
 from livehist.file_service import read_queue, remote, scanner, scanner_pool
+from livehist.file_service import service as service_module
 from livehist.file_service.patterns import make_relative, normalize_pattern
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
-from livehist.model.catalog_messages import EXTERNAL_ROOT, DescribeFiles, ReadRanges, ScanDepth
-from livehist.model.codec import encode
+from livehist.model.catalog_messages import (
+    EXTERNAL_ROOT,
+    DescribeFiles,
+    Descriptions,
+    FileRequest,
+    ReadRanges,
+    ScanDepth,
+)
+from livehist.model.codec import decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX
 from livehist.model.files import ColumnPrediction, StorageRoot
 from livehist.testing.generator import write_file
@@ -140,12 +148,12 @@ def test_read_waits_until_earlier_content_is_dropped(monkeypatch):
     async def run_reads(queue):
         with pytest.raises(ZeroDivisionError):
             await queue.run_read(1, lambda: 1 / 0)
-        unsent_view = memoryview(await queue.run_read(2, lambda: [b"a", b"b"]))[1:]
+        unsent_view = (await queue.run_read(2, lambda: [b"ab"]))[0][1:]
         next_read = asyncio.create_task(queue.run_read(1, lambda: [b"c"]))
         await asyncio.sleep(0.1)
         assert unsent_view == b"b" and not next_read.done()
         del unsent_view
-        assert await next_read == b"c"
+        assert await next_read == [b"c"]
 
     with contextlib.closing(read_queue.ReadQueue()) as queue:
         asyncio.run(run_reads(queue))
@@ -305,3 +313,63 @@ def test_url_is_parsed_without_the_nodes_secrets(tmp_path, monkeypatch, require_
         [result] = scan_urls([task], [str(tmp_path / "hidden")])
     assert result.file.entry_count == 10
     assert "readable secrets: []" in capfd.readouterr().err
+
+
+async def describe_files(network, names):
+    requests = encode([FileRequest(name, "Events") for name in names])
+    return decode((await network.call("server:1", DescribeFiles("disk"), [requests], timeout=1)).payload, Descriptions)
+
+
+def run_scans(network, coroutine):
+    async def run_and_close():
+        with contextlib.closing(network.service):
+            return await coroutine
+
+    return asyncio.run(run_and_close())
+
+
+def test_repeated_scan_opens_only_the_changed_files(network, tmp_path, monkeypatch):
+    async def run_task(task):
+        scanned_names.append(task.name)
+        return await original_run_task(task)
+
+    async def scan_twice():
+        first = await describe_files(network, names)
+        write_file(tmp_path / "disk/1.root", seed=2, file_index=1, event_count=50)
+        (tmp_path / "disk/2.root").unlink()
+        return first, await describe_files(network, names)
+
+    names, scanned_names, original_run_task = ["0.root", "1.root", "2.root"], [], network.service._scanners.run_task
+    for index, name in enumerate(names):
+        write_file(tmp_path / "disk" / name, seed=1, file_index=index, event_count=100)
+    monkeypatch.setattr(network.service._scanners, "run_task", run_task)
+    monkeypatch.setattr(service_module, "MAX_DESCRIBE_SECONDS", 600)
+    first, second = run_scans(network, scan_twice())
+    assert scanned_names == names + names[1:]
+    assert second.files[0] == first.files[0]
+    assert ([file.entry_count for file in second.files], len(second.problems)) == ([100, 50], 1)
+
+
+def test_late_scan_postpones_its_other_files(network, file, monkeypatch):
+    monkeypatch.setattr(service_module, "MAX_DESCRIBE_SECONDS", 0)
+    result = run_scans(network, describe_files(network, ["a.root", "b.root"]))
+    assert ([item.name for item in result.files], result.postponed) == (["a.root"], [("b.root", "Events")])
+
+
+def test_index_under_a_linked_root_is_stored_where_executors_look_for_it(tmp_path):
+    write_file(path := tmp_path / "target/a.root", seed=1, file_index=0, event_count=100)
+    (tmp_path / "disk").symlink_to("target")
+    root = StorageRoot("disk", str(tmp_path / "disk"), str(tmp_path / "index"))
+    network = DirectNetwork(FileService([root], process_count=1))
+    run_scans(network, describe_files(network, ["a.root"]))
+    assert IndexStore(str(path.resolve()), "Events", root.index_directory).load().file_index
+
+
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_large_ranges_are_served_with_and_without_the_page_cache(network, file, tmp_path, monkeypatch, is_admitted):
+    monkeypatch.setattr(service_module, "MIN_DENSE_RANGE_BYTES", 0)
+    monkeypatch.setattr(service_module.PageCacheShare, "admit_read", lambda *_: is_admitted)
+    content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(4000, 5000), (1, 4), (file.size - 5, 5)]
+    assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
+    with pytest.raises(ReadError, match="exceed its size"):
+        read_ranges(network, file, [(file.size - 5, 6)])

@@ -31,6 +31,15 @@ def _encode_stamp(status: os.stat_result) -> bytes:
     return b"%d %d %d %d" % (status.st_size, status.st_ino, status.st_mtime_ns, status.st_ctime_ns)
 
 
+def read_stamps(directory: str, names: Sequence[str]) -> list[bytes]:
+    """Return the stamp of each of the files `names`, or no bytes."""
+    stamps = [b""] * len(names)
+    for index, name in enumerate(names):
+        with contextlib.suppress(OSError):
+            stamps[index] = _encode_stamp(os.stat(f"{directory}/{name}"))
+    return stamps
+
+
 def _open_nonblocking(path: str, flags: int) -> int:
     return os.open(path, flags | os.O_NONBLOCK)  # Opening a FIFO would block.
 
@@ -135,6 +144,20 @@ class LocalFile:
 
 
 open_file = LocalFile
+
+
+class PageCacheShare:
+    """Counts what one job has added to the page cache."""
+
+    def __init__(self) -> None:
+        self._byte_count = 0
+
+    def admit_read(self, handle: LocalFile, sample: ByteRange, byte_count: int, is_reused: bool = False) -> bool:
+        """Return False if a read of `byte_count` bytes, which include `sample`, is to bypass the page cache."""
+        if handle.is_cached(*sample):
+            return True
+        self._byte_count += byte_count
+        return self._byte_count <= MAX_NEWLY_CACHED_BYTES * (2 if is_reused else 1)
 
 
 def _check_ancestors(missing_path: str) -> None:

@@ -1,6 +1,5 @@
 """Deadlines and retries for requests to storage servers."""
 
-import contextlib
 import functools
 import random
 import time
@@ -105,23 +104,13 @@ def _wait_for_attempts(futures: list[Future[T]], timeout: float) -> T:
     raise TimeoutError
 
 
-def _wait_while_working(futures: list[Future[T]], timeout: float, deadline: float, is_working: Callable[[], bool]) -> T:
-    """Like `_wait_for_attempts`. After `timeout`, wait for the oldest until `deadline`, as long as `is_working()`."""
-    while True:
-        with contextlib.suppress(TimeoutError):
-            return _wait_for_attempts(futures, timeout)
-        if not futures or time.monotonic() >= deadline or not is_working():
-            raise TimeoutError
-        futures[:], timeout = futures[:1], min(timeout, deadline - time.monotonic())
-
-
 def call_with_retries(
     request: Callable[[Attempt], T], url: str, byte_count: int = 0, is_working: Callable[[], bool] = bool
 ) -> T:
     """Call `request` until it succeeds within its deadline. A `ThrottledError` does not count as an attempt.
 
-    An attempt that misses its deadline continues in its thread beside the next, and the first result counts. After the
-    last attempt, the first is awaited for its whole `max_response_seconds` while the server `is_working` on it.
+    An attempt that misses its deadline continues in its thread beside the next, and the first result counts. While a
+    silent server `is_working` on the request, attempts continue for up to `max_response_seconds`.
     """
     server = urlsplit(url).netloc
     is_open = any(time.monotonic() < _outage_deadlines.get(key, 0.0) for key in (server, url))
@@ -152,8 +141,7 @@ def call_with_retries(
         try:
             limit = max(timeout, compute_timeout(byte_count), 0.0 if failure_count else policy.max_response_seconds)
             futures.append(start_call(functools.partial(attempt_request, Attempt(failure_count, limit))))
-            deadline = started_at + policy.max_response_seconds * (failure_count + 1 == policy.attempt_count)
-            return _wait_while_working(futures, timeout, deadline, is_working)
+            return _wait_for_attempts(futures, timeout)
         except ThrottledError as error:
             # The jitter separates the executors that were throttled together, whose global generators are seeded.
             backoff_seconds = (policy.backoff_seconds + throttled_seconds / 4) * random.SystemRandom().uniform(1, 2)
@@ -162,11 +150,13 @@ def call_with_retries(
                 problem = f"within {policy.max_throttled_seconds:g} s: {error}"
                 break
         except (TimeoutError, TransientError) as error:
-            if (failure_count := failure_count + 1) == policy.attempt_count:
+            is_silent = not isinstance(error, ServerError) and timeout <= time.monotonic() - started_at
+            may_continue = is_silent and time.monotonic() < started_at + policy.max_response_seconds
+            if (failure_count := failure_count + 1) >= policy.attempt_count and not (may_continue and is_working()):
                 reason = str(error) if isinstance(error, TransientError) else f"timed out after {timeout:.1f} s"
                 problem, is_outage = f"in {failure_count} attempts: {reason}", not isinstance(error, ServerError)
                 break
-            delay_seconds = policy.backoff_seconds * (2**failure_count - 1)
+            delay_seconds = policy.backoff_seconds * (2 ** min(failure_count, policy.attempt_count) - 1)
         time.sleep(delay_seconds)
     if not is_outage and len(failed_urls := _failed_urls.setdefault(server, set())) < MAX_FAILED_URL_COUNT:
         failed_urls.add(url)

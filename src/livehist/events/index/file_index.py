@@ -187,10 +187,14 @@ class FileIndex(msgspec.Struct, frozen=True, array_like=True, dict=True, tag=INT
         bases, lengths = starts[firsts], np.diff(firsts, append=len(order))
         slices = map(slice, *((item - bases.repeat(lengths)).tolist() for item in (starts, stops)))
         values: list[int] = []
-        for base, stop, count in zip(*(x.tolist() for x in (bases, np.maximum.reduceat(stops, firsts), lengths)), strict=True):
+        for base, stop, count in zip(
+            *(x.tolist() for x in (bases, np.maximum.reduceat(stops, firsts), lengths)), strict=True
+        ):
             batch = list(itertools.islice(slices, count))
             try:
-                values += map(xxhash.xxh3_64_intdigest, map(memoryview(*read_ranges([(base, stop - base)])).__getitem__, batch))
+                values += map(
+                    xxhash.xxh3_64_intdigest, map(memoryview(*read_ranges([(base, stop - base)])).__getitem__, batch)
+                )
             except ReadError:
                 if base < FILE_ADDRESS_SPAN:  # An absent external file affects only its branches.
                     raise

@@ -275,7 +275,7 @@ class ExecutorPool:
         result = RunResult()
         if spec.chunks:
             if self._slot_count == 1:  # Otherwise another slot may take that chunk, and keeps the disk busy anyway.
-                spec = self._reads.add_next_chunk(spec, forecast.next_chunk)
+                spec = self._reads.add_next_chunk(spec, forecast.next_chunk, servers)
             result = await self.execute_located_run(spec, servers, run_id, forecast, may_hold)
         failed = {failure.chunk_index for failure in result.failures if failure.kind is FailureKind.READ}
         locations = (item for chunk, item in zip(spec.chunks, spec.locations, strict=True) if chunk.index in failed)
@@ -424,7 +424,7 @@ class ExecutorPool:
             return []
         if request.friend_index is not None:
             return await self._friend_reader.serve_read(spec, request)
-        return await self._reads.serve_read(spec, servers, request)
+        return await self._reads.serve_read(spec.append_next_chunk(), servers, request)
 
     async def _wait_for_resources(self, run: RunState) -> None:
         def has_descriptors() -> bool:

@@ -1,9 +1,10 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
 import asyncio
-import io
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+
+import numpy as np
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
@@ -15,18 +16,10 @@ from livehist.file_service.user_processes import UserSession
 from livehist.model.codec import Buffer
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
-from livehist.system.linux import write_buffers
 from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.shared_reads import Destination
-
-
-def _write_content(file: io.FileIO, content: Buffer, offset: int) -> int:
-    try:
-        return write_buffers(file.fileno(), [content], offset)
-    except OSError as error:
-        raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
 
 
 @dataclass
@@ -59,12 +52,16 @@ class ServedReplica:
             )
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
-        offset = destination.offset
+        offset, source = destination.offset, (self.network, self.address, self.file.replicas[0], self.file)
         for ranges in split_ranges(unpack_ranges(extents)):
-            content = await self.read_ranges(ranges)
-            if len(content) != (size := sum(size for _, size in ranges)):
+            region = destination.buffer.map_region(offset, size := sum(size for _, size in ranges))
+            async with self.call_limit:
+                content = await read_remote_ranges(*source, ranges, self.requester, destination=region)
+            if len(content) != size:
                 raise ReadError(f"a read of {self.file.name} returned {len(content)} bytes, expected {size}")
-            offset = await run_in_thread_if_large(size, _write_content, destination.file, content, offset)
+            if content is not region:
+                await run_in_thread_if_large(size, np.copyto, np.asarray(region), np.frombuffer(content, np.uint8))
+            offset += size
 
 
 @dataclass
@@ -99,7 +96,9 @@ class LocatedReplica:
         return (await self._call_reader(ReadFileRanges(self.opening, ranges)))[0]
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
-        await self._call_reader(CopyFileRanges(self.opening, extents, destination.offset), destination.file.fileno())
+        await self._call_reader(
+            CopyFileRanges(self.opening, extents, destination.offset), destination.buffer.file.fileno()
+        )
 
     async def _call_reader(self, request: object, *descriptors: int) -> list[Buffer]:
         return await self.readers.call_reader(

@@ -167,14 +167,13 @@ class ReadService:
         )
         return replace(spec, hints=hints)
 
-    def add_next_chunk(self, spec: RunSpec, chunk: Chunk | None) -> RunSpec:
-        """Let a scan read ahead into its next run, on the disk that would be at fault if that hangs."""
-        if chunk is None or self._policy.is_small(spec.job.id) or not _is_path(spec.locations[-1]):
+    def add_next_chunk(self, spec: RunSpec, chunk: Chunk | None, servers: Mapping[str, str]) -> RunSpec:
+        """Let a scan read ahead into its next run, from the storage root that would be at fault if that hangs."""
+        if chunk is None or self._policy.is_small(spec.job.id) or self._is_reused(spec.job, chunk):
             return spec
-        if chunk.file.replicas[0] == spec.chunks[-1].file.replicas[0] and not self._is_reused(spec.job, chunk):
+        if chunk.file.replicas[0] == spec.chunks[-1].file.replicas[0]:
             with suppress(ReadError):
-                if location := self.locate_file(chunk, {}):
-                    return replace(spec, next_chunk=(chunk, location))
+                return replace(spec, next_chunk=(chunk, self.locate_file(chunk, servers)))
         return spec
 
     async def prefetch_chunk(self, job: Job, chunk: Chunk, servers: Mapping[str, str]) -> None:

@@ -1,8 +1,9 @@
-"""The daemon's side of `executor.read_buffer`. It relays requests, and none of the bytes of a path or URL."""
+"""The daemon's side of `executor.read_buffer`. It relays requests, and touches only the bytes of other nodes."""
 
 import asyncio
-import io
+import mmap
 import socket
+import weakref
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
@@ -28,8 +29,36 @@ SMALL_READ_BYTES = 2 << 20
 ABANDONMENT_TIMEOUT = 0.1  # A new buffer costs more than that in page faults.
 
 
+class SharedBuffer:
+    """It closes with its last reference, so a running read never has a descriptor of another file."""
+
+    def __init__(self) -> None:
+        self.file = create_sealed_memory_file("livehist-reads", BUFFER_BYTES)
+        self.mapped_bytes = 0
+        self._mapping: mmap.mmap | None = None
+        _buffers.add(self)
+
+    def map_region(self, offset: int, size: int) -> memoryview:
+        if offset + size > BUFFER_BYTES:
+            raise ReadError(f"{size} bytes at buffer_offset {offset} exceed the executor's buffer")
+        try:
+            self._mapping = self._mapping or mmap.mmap(self.file.fileno(), BUFFER_BYTES)
+        except OSError as error:
+            raise ReadError(f"cannot map the executor's buffer: {error.strerror}") from error
+        self.mapped_bytes = max(self.mapped_bytes, offset + size)
+        return memoryview(self._mapping)[offset : offset + size]
+
+
+_buffers = weakref.WeakSet[SharedBuffer]()
+
+
+def count_mapped_bytes() -> int:
+    """Return how much of this process's resident memory belongs to executors, at most."""
+    return sum(buffer.mapped_bytes for buffer in _buffers)
+
+
 class Destination(NamedTuple):
-    file: io.FileIO  # It closes with its last reference, so a running read never has a descriptor of another file.
+    buffer: SharedBuffer
     offset: int
 
 
@@ -48,7 +77,7 @@ class SharedReads:
     """The buffer and the reads of one executor."""
 
     def __init__(self) -> None:
-        self._file: io.FileIO | None = None
+        self._buffer: SharedBuffer | None = None
         self._limits = _create_limits()
         self._running_tasks: set[asyncio.Task[ReadReply]] = set()
         self._task_by_offset: dict[int, asyncio.Task[ReadReply]] = {}
@@ -72,8 +101,8 @@ class SharedReads:
             self._drop_buffer()
             if isinstance(request, OpenBuffer):
                 with suppress(OSError):
-                    self._file = create_sealed_memory_file("livehist-reads", BUFFER_BYTES)
-                socket.send_fds(channel.socket, [b"\0"], [] if self._file is None else [self._file.fileno()])
+                    self._buffer = SharedBuffer()
+                socket.send_fds(channel.socket, [b"\0"], [self._buffer.file.fileno()] if self._buffer else [])
 
     def close(self) -> None:
         self._drop_buffer()
@@ -82,12 +111,12 @@ class SharedReads:
 
     def _drop_buffer(self) -> None:
         """Its running reads continue, since cancelling one ends its reader process."""
-        self._file, self._limits, self._task_by_offset = None, _create_limits(), {}
+        self._buffer, self._limits, self._task_by_offset = None, _create_limits(), {}
 
     def _start_read(self, request: StartRead, read: Callable[[ReadRemote], Awaitable[object]]) -> None:
-        file, tasks, offset = self._file, self._task_by_offset, request.buffer_offset
+        buffer, tasks, offset = self._buffer, self._task_by_offset, request.buffer_offset
         is_excessive = max(len(self._running_tasks), len(self._task_by_offset)) >= 4 * MAX_READ_COUNT
-        if file is None or is_excessive or not 0 <= offset < BUFFER_BYTES or len(request.extents) % 16:
+        if buffer is None or is_excessive or not 0 <= offset < BUFFER_BYTES or len(request.extents) % 16:
             raise ProtocolError(f"the read at buffer_offset {offset} is invalid")
         limit = self._limits[sum(memoryview(request.extents).cast("q")[1::2]) <= SMALL_READ_BYTES]
 
@@ -101,7 +130,7 @@ class SharedReads:
                             request.position,
                             friend_index=request.friend_index,
                             extents=request.extents,
-                            destination=Destination(file, offset),
+                            destination=Destination(buffer, offset),
                         )
                     )
                 except LivehistError as error:
