@@ -120,7 +120,7 @@ def generate_payload(sizes):
 @run_on_event_loop
 async def test_large_response_is_received_into_a_destination_of_its_size(tmp_path, use_tls):
     async with EchoServer(tmp_path, use_tls) as server:
-        payload = generate_payload([2_500_001])
+        payload = [np.random.default_rng(1).bytes(2_500_001)]
         for size in 2_500_001, 2_500_002:
             destination = memoryview(bytearray(size))
             call = server.peer.call(server.address, Command("echo"), payload, timeout=TIMEOUT, destination=destination)
@@ -128,7 +128,7 @@ async def test_large_response_is_received_into_a_destination_of_its_size(tmp_pat
             assert (received is destination) == (size == 2_500_001)
 
 
-@pytest.mark.parametrize("use_tls", [False, True])
+@with_and_without_tls
 @run_on_event_loop
 async def test_payloads_arrive_intact_writable_and_aligned(tmp_path, use_tls):
     async with EchoServer(tmp_path, use_tls) as server:
