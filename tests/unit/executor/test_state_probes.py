@@ -1,9 +1,11 @@
 """One chunk of each data set is probed, and so is whatever happens only in an executor's later chunks."""
 
+import numpy as np
 import pytest
 
 from livehist.errors import QueryFailedError
 from livehist.model.chunks import ChunkPlan
+from livehist.model.plan_rows import IS_PROBED
 from livehist.model.files import FileRecord
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
@@ -21,6 +23,13 @@ process = Processor()
 """
 
 
+def mark_probed_chunks(monkeypatch, indexes):
+    def mark_chunks(plan, _candidates):
+        plan._flags[np.array(sorted(indexes), int)] |= IS_PROBED
+
+    monkeypatch.setattr(ChunkPlan, "_mark_probed_chunks", mark_chunks)
+
+
 def test_plan_probes_the_largest_chunk_of_each_data_set():
     files = [FileRecord(f"{count}.root", "Events", 1, count, b"%d" % count, (0, count)) for count in range(1, 20)]
     chunks = ChunkPlan({"a": files[:9], "b": files[9:], "c": []}).chunks
@@ -29,7 +38,7 @@ def test_plan_probes_the_largest_chunk_of_each_data_set():
 
 @pytest.mark.parametrize(("probed_indexes", "call_count"), [({0}, 5), (set(), 3)])
 def test_only_a_probed_chunk_repeats_the_analysis(project, monkeypatch, probed_indexes, call_count):
-    monkeypatch.setattr(ChunkPlan, "_select_probed_chunks", lambda _: probed_indexes)
+    mark_probed_chunks(monkeypatch, probed_indexes)
     analysis = project.load_cell(ANALYSIS.format(statement="self.toys = numpy.random.normal(size=2)"))
     assert max(project.compute_outputs(analysis)["calls"]) == call_count
 
@@ -38,7 +47,7 @@ def test_only_a_probed_chunk_repeats_the_analysis(project, monkeypatch, probed_i
     ("probed_indexes", "condition"), [({0}, True), ({1}, True), ({2}, True), (set(), "events.x[-1] > 9")]
 )
 def test_stored_numbers_are_refused_in_the_probed_chunk_or_a_rare_one(project, monkeypatch, probed_indexes, condition):
-    monkeypatch.setattr(ChunkPlan, "_select_probed_chunks", lambda _: probed_indexes)
+    mark_probed_chunks(monkeypatch, probed_indexes)
     statement = f"if self.toys is None and {condition}: self.toys = numpy.random.normal(size=2)"
     with pytest.raises(QueryFailedError, match="stores random numbers"):
         project.compute_outputs(project.load_cell(ANALYSIS.format(statement=statement)))
