@@ -5,8 +5,8 @@ import pytest
 
 from livehist.errors import QueryFailedError
 from livehist.model.chunks import ChunkPlan
-from livehist.model.plan_rows import IS_PROBED
 from livehist.model.files import FileRecord
+from livehist.model.plan_rows import IS_PROBED
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 
 ANALYSIS = """
