@@ -166,7 +166,7 @@ class MasterMachine(Parent[ClusterJob]):
             return False
         self.jobs[job_id].deliveries.record_delivery(sender)
         self.jobs[job_id].delivered_at = self._ticked_at
-        self.flush_schedules[job_id].record_batch(sender)
+        self.flush_schedules[job_id].record_batch(sender, self._ticked_at)
         return True
 
     def select_flush_schedules(self, now: float) -> dict[str, FlushSchedule]:
