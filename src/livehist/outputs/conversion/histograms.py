@@ -148,24 +148,38 @@ def build_hist_axis(axis: Axis, grown_categories: Any) -> Any:
     return user_axis
 
 
-def _locate_filled_rows(
-    axes: tuple[Axis, ...], categories: list[dict[Any, int]], field_count: int, values: ExactArray
-) -> tuple[dict[RowKey, int], Rows]:
-    """Return the keys and the locations in `values` of the category combinations that have a non-zero bin."""
+def _locate_rows(axes: tuple[Axis, ...], categories: list[dict[Any, int]], field_count: int) -> Rows:
+    """Return the location in a histogram of each combination of `categories`."""
     extents = [len(grown) if axis.growth else axis.extent for axis, grown in zip(axes, categories, strict=True)]
     offsets = list_axis_offsets([field_count, *extents])
     is_growing = [False, *(axis.growth for axis in axes)]
     columns = combine_offsets(itertools.compress(offsets, np.logical_not(is_growing)))
-    rows = Rows(combine_offsets(itertools.compress(offsets, is_growing)), len(columns), columns)
+    return Rows(combine_offsets(itertools.compress(offsets, is_growing)), len(columns), columns)
+
+
+def _number_row_keys(categories: list[dict[Any, int]], row_indexes: Offsets) -> dict[RowKey, int]:
+    labels = [np.array(list(grown), object) for grown in categories if grown]
+    indexes = np.unravel_index(row_indexes, [len(axis_labels) for axis_labels in labels], order="F")
+    return dict(zip(zip(*map(np.take, labels, indexes), strict=True), itertools.count()))
+
+
+def _locate_filled_rows(
+    axes: tuple[Axis, ...], categories: list[dict[Any, int]], field_count: int, values: ExactArray
+) -> tuple[dict[RowKey, int], Rows]:
+    """Return the keys and the locations in `values` of the category combinations that have a non-zero bin."""
+    rows = _locate_rows(axes, categories, field_count)
     if not values.length:
         return {}, rows._replace(offsets=rows.offsets[:0])
-    if columns[-1] == len(columns) - 1:
+    if rows.columns[-1] == rows.length - 1:
         rows = rows._replace(columns=CONTIGUOUS)
     filled = np.flatnonzero(find_filled_rows(values.list_components(), rows))
-    labels = [np.array(list(grown), object) for grown in categories if grown]
-    indexes = np.unravel_index(filled, [len(axis_labels) for axis_labels in labels], order="F")
-    keys = zip(*map(np.take, labels, indexes), strict=True)
-    return dict(zip(keys, itertools.count())), rows._replace(offsets=rows.offsets[filled])
+    return _number_row_keys(categories, filled), rows._replace(offsets=rows.offsets[filled])
+
+
+def map_growing_bins(node: HistogramNode) -> tuple[dict[RowKey, int], Offsets]:
+    """Return the row of each combination of categories, and the offsets of each row's numbers in a histogram."""
+    rows = _locate_rows(node.axes, node.category_orders, STORAGE_BY_NAME[node.storage].field_count)
+    return _number_row_keys(node.category_orders, np.arange(len(rows.offsets))), rows.offsets[:, None] + rows.columns
 
 
 def _get_sparse_storage(histogram: Any) -> SparseStorage | None:

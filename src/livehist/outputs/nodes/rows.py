@@ -8,6 +8,9 @@ import numpy as np
 from livehist.outputs.arrays.exact import ExactArray
 from livehist.outputs.arrays.segmented import SegmentedArray
 from livehist.outputs.kernels.calls import Offsets, Rows
+from livehist.system.spool import has_memory
+
+MAX_DENSE_LENGTH = 1 << 22
 
 
 class KeyedRows(Protocol):
@@ -31,7 +34,13 @@ def reserve_rows(rows: KeyedRows, keys: Iterable[Any]) -> Offsets:
 
 
 def prepare_merge(target: KeyedRows, source: KeyedRows) -> Offsets:
-    """Return the offsets in `target.total` at which the rows of `source` are to be added."""
+    """Return the offsets in `target.total` at which the rows of `source` are to be added.
+
+    Segments merge unread if no row moves. Otherwise a sum that fits in memory is dense, and is updated in place.
+    """
+    targets = reserve_rows(target, source.row_by_key)
     if isinstance(source.total, SegmentedArray):
-        target.total = SegmentedArray.wrap_array(target.total)
-    return reserve_rows(target, source.row_by_key)
+        has_moved_rows = not np.array_equal(targets, locate_rows(source).offsets)
+        is_dense = has_moved_rows and target.total.length <= MAX_DENSE_LENGTH and has_memory(12 * target.total.length)
+        target.total = target.total.to_dense() if is_dense else SegmentedArray.wrap_array(target.total)
+    return targets
