@@ -76,9 +76,9 @@ def test_unwatched_query_sends_no_samples(cluster):
 
 
 def test_watcher_receives_each_row_of_a_column_about_once(cluster, monkeypatch):
-    def record_payload(base, header, payload):
-        payload_sizes.append(len(payload))
-        return apply_difference(base, header, payload)
+    def record_payload(base, header, payloads):
+        payload_sizes.extend(map(len, payloads))
+        return apply_difference(base, header, payloads)
 
     apply_difference, payload_sizes = ViewContent.apply_difference, []
     monkeypatch.setattr(ViewContent, "apply_difference", record_payload)

@@ -316,9 +316,8 @@ class Client:
     def _send_submission(
         self, request: messages.Submit, attached: dict[str, bytes], artifacts: Mapping[str, bytes]
     ) -> Query:
-        return Query(
-            self, self._connection, self._plans, send_submission(self._connection, request, attached, artifacts)
-        )
+        info = send_submission(self._connection, request, attached, artifacts)
+        return Query(self, self._connection, self._plans, info, expects_result=True)
 
     def get_query(self, query_id: str) -> Query:
         """Attach to a running or finished query."""

@@ -29,6 +29,7 @@ OVERDUE_SECONDS = 1.0
 MAX_UNPROBED_WAIT_SECONDS = 0.5  # Of a long poll. A silent leader has a successor by the time that it is overdue.
 PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 3.0
+MAX_FOLLOWER_SILENCE_SECONDS = 1.5  # The leader can answer the same request.
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
 INITIAL_CALL_TIMEOUT = 10.0
 INITIAL_RELAYED_CALL_TIMEOUT = 4.0  # A follower sends a trailer every second while the leader holds the request.
@@ -145,6 +146,19 @@ class LeaderConnection:
                 time.sleep(PROBE_INTERVAL)
                 if self._is_relayed:  # The first probe has made another follower ask for a permit.
                     wait(self._probe_masters(), PROBE_INTERVAL)
+
+    def list_followers(self) -> list[str]:
+        return [item for item in self._addresses if item != self._leader and item not in self._unreachable_addresses]
+
+    def call_master(self, address: str, message: Message, deadline: float) -> Response:
+        """Make one attempt at a master that need not lead."""
+        call = self._caller.start_call(address, message, timeout=MAX_FOLLOWER_SILENCE_SECONDS)
+        try:
+            while not wait([call], PROBE_INTERVAL).done or call.cancelled():
+                self._check_active(deadline)
+            return call.result()
+        finally:
+            call.cancel()
 
     def _fetch_sequence(self, deadline: float) -> int:
         if time.monotonic() >= self._sequence_expiry:

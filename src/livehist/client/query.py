@@ -16,6 +16,7 @@ from livehist.client.failures import Failure
 from livehist.client.plans import PlanCache
 from livehist.client.submissions import build_submission
 from livehist.client.view_contents import ViewContent
+from livehist.client.view_sources import ViewSources
 from livehist.errors import (
     IncompleteResultError,
     InvalidRequestError,
@@ -57,6 +58,8 @@ from livehist.transport.interface import Response
 POLL_SECONDS = 2.0
 # Added to a timeout for the last response to arrive, so that `result(timeout=0)` returns a finished query's result.
 RESPONSE_GRACE_SECONDS = 1.0
+MAX_PREFETCHED_BYTES = 100_000_000
+PREFETCH_SECONDS = 30.0  # The whole result is awaited in the background for this long after a view of some outputs.
 
 OutputKeys = Iterable[str | int | tuple[str | int, ...] | OutputSelection]
 
@@ -105,9 +108,17 @@ class Query:
     """A query on the cluster, which runs whether or not a client is attached. Thread-safe.
 
     A handle never returns a view that is older than any state that it had seen when the call began.
+    One that `expects_result` downloads it during its commit, even if only some outputs are being watched.
     """
 
-    def __init__(self, client: QueryClient, connection: LeaderConnection, plans: PlanCache, info: QueryInfo) -> None:
+    def __init__(
+        self,
+        client: QueryClient,
+        connection: LeaderConnection,
+        plans: PlanCache,
+        info: QueryInfo,
+        expects_result: bool = False,
+    ) -> None:
         self.id = info.id
         self.client = client
         self._connection = connection
@@ -115,6 +126,9 @@ class Query:
         self.last_info = info
         self._plan: tuple[list[str], Future[ChunkPlan]] | None = None  # With the names of its manifests.
         self._download: tuple[int, Future[DescribedView | None]] | None = None  # With the ID of its thread's process.
+        self._expects_result = expects_result
+        self._prefetch_until = -math.inf
+        self._sources = ViewSources(connection)
         self._content = ViewContent()  # Of the last large live view.
         self._lock = threading.Lock()
 
@@ -163,6 +177,8 @@ class Query:
 
         `outputs` limits the transfer to these keys, tuples of nested keys, or `OutputSelection` slices.
         """
+        if outputs is not None:
+            self._start_prefetch()
         fetched = self._fetch_view(after_sequence, wait_seconds, math.inf, selections=_build_selections(outputs))
         return None if fetched is None else fetched.view
 
@@ -259,6 +275,7 @@ class Query:
     def delete(self) -> None:
         """Delete the query, which must have ended, and its result. This cannot be undone."""
         self._connection.call(DeleteQuery(self.id))
+        self._download = None
 
     def share(self, user: str) -> QueryInfo:
         """Let `user` read the query's views, logs and timeline through `Client.get_query(query.id)`."""
@@ -277,14 +294,34 @@ class Query:
         except (LivehistError, TimeoutError) as error:
             return format_properties("Query", self.id, {"Name": self.last_info.name, "Status": f"unknown: {error}"})
 
+    def _start_prefetch(self) -> None:
+        def prefetch_result() -> DescribedView | None:
+            fields = {"final_only": True, "max_byte_count": MAX_PREFETCHED_BYTES}
+            while (fetched := self._fetch_view(-1, PREFETCH_SECONDS, math.inf, **fields)) is None:
+                if time.monotonic() >= self._prefetch_until:
+                    self._download = None
+                    break
+            return fetched
+
+        self._prefetch_until = time.monotonic() + PREFETCH_SECONDS
+        if self._expects_result and self._download is None and not self.last_info.status.is_final:
+            self._download = os.getpid(), run_in_thread(prefetch_result)
+
     def _take_download(self, deadline: float) -> DescribedView | None:
         """Return the final view from the background, unless the query has changed since."""
         if (item := self._download) is None or item[0] != os.getpid():
             return None
+        if self._prefetch_until > -math.inf and deadline < math.inf and not self.last_info.status.is_final:
+            return None  # It may be waiting for the end of the query.
         if not wait([download := item[1]], None if deadline == math.inf else deadline - time.monotonic()).done:
             raise TimeoutError(f"the result of query {self.id} has not arrived yet")
         fetched = None if download.exception() else download.result()
-        if fetched and fetched.view.sequence != self._fetch_info(ListQueries(self.id), deadline).sequence:
+        may_be_outdated = fetched is not None and fetched.view.status is not Status.COMPLETE
+        if (
+            fetched
+            and may_be_outdated
+            and fetched.view.sequence != self._fetch_info(ListQueries(self.id), deadline).sequence
+        ):
             fetched = None
         self._download = None
         return fetched
@@ -321,7 +358,7 @@ class Query:
                 known_sequence=self.last_info.sequence,
                 **fields,
             )
-            response = self._connection.call(request, wait_seconds=poll_seconds, deadline=deadline)
+            response = self._sources.request_view(request, deadline)
             if isinstance(response.message, ViewHeader) and response.message.info.sequence > after_sequence:
                 self._update_info(response.message.info)
                 return response

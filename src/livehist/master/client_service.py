@@ -59,6 +59,7 @@ class ClientService:
         downloads: DownloadService,
         machine_table: MachineTable,
         chunks: ChunkAccess,
+        views: ViewPublisher,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -76,7 +77,7 @@ class ClientService:
         self._submission_permits: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
         )
-        self._views = ViewPublisher()
+        self._views = views
         self._resolver = Resolver(settings.package_index)
 
     async def handle_request(self, request: Request, user: str) -> Reply:

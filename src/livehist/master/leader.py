@@ -39,11 +39,13 @@ from livehist.master.queries.retention import RetentionClock
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import QueryStorage
 from livehist.master.queries.table import QueryTable
+from livehist.master.queries.views import ViewPublisher
 from livehist.master.reuse.friends import FriendCopier
 from livehist.master.root_access import RootAccess
 from livehist.master.settings import LeaderSettings
 from livehist.master.term_log import TermLog
 from livehist.master.tokens import TokenTable
+from livehist.master.view_mirrors import MirrorWriter
 from livehist.master.workers import WorkerTable
 from livehist.membership.pool_table import PoolTable
 from livehist.merging.handles import EncodedPartial
@@ -161,6 +163,7 @@ class Leader:
             DownloadService(self.catalog, self._table, self._derived, self._stores),
             self._machine_table,
             ChunkAccess(self._table, network, self._machine.children),
+            ViewPublisher(MirrorWriter(network, set(settings.master_addresses) - {settings.address})),
         )
         self._next_tick_at = -math.inf
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `started`.

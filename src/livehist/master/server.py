@@ -16,6 +16,7 @@ from livehist.master.leader import Leader
 from livehist.master.peers import Peers
 from livehist.master.queries.plans import PlanCache, PlanPreloader
 from livehist.master.settings import LeaderSettings
+from livehist.master.view_mirrors import ViewMirror
 from livehist.merging.store import ResultStore
 from livehist.model import client_messages
 from livehist.model.codec import decode
@@ -27,6 +28,7 @@ from livehist.model.node_messages import (
     GetPeerState,
     LeaderUnreachable,
     MasterState,
+    MirrorView,
     PeerState,
     PreloadPlans,
     RelayedRequest,
@@ -89,6 +91,7 @@ class MasterServer:
         self._leader: Leader | None = None
         self._credentials = CredentialTable(settings, network)
         self._peers = Peers(settings, network)
+        self._mirror = ViewMirror()
         self._relay = ClientRelay(network, lambda: self._election.leader_address)
 
     @property
@@ -129,6 +132,8 @@ class MasterServer:
     async def handle_request(self, request: Request) -> Reply:
         if isinstance(request.message, client_messages.GetLeader):
             return Reply(self._describe_leader(request.message, request.user))
+        if isinstance(request.message, MirrorView | client_messages.GetMirroredView):
+            return self._mirror.handle_request(request.message, request.payload, request.user)
         if isinstance(request.user, RelayedUser):
             return Reply(deferred=asyncio.create_task(self._relay.forward_request(request, request.user.token)))
         if isinstance(relayed := request.message, RelayedRequest) and request.user is None:

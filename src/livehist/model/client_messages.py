@@ -258,6 +258,14 @@ class GetView(Message):
     commit_wait_seconds: float = 0.0  # Replaces `wait_seconds` once a large view is sent ahead of its commit.
     known_sequence: int = -1  # The newest that any leader has shown to the caller.
     base_content_id: str = ""  # That of a view of the query whose content the caller still has.
+    mirror_address: str = ""  # A follower from which the caller would rather get a large content.
+    max_byte_count: int | None = None  # A larger total is refused with `InvalidRequestError`.
+
+
+class GetMirroredView(Message):
+    """To a follower. The response's payload is the content for which the leader has named `key`."""
+
+    key: str
 
 
 class ContentCopy(NamedTuple):
@@ -273,6 +281,8 @@ class ViewHeader(Message):
 
     The ascending ranges `copies` are left out of it. Only a large content has a `content_id`.
     `description` is from `pack_descriptions`, for all outputs, if requested.
+    With a `mirror_key`, the follower that the caller has named has the payload. The leader began to send the response
+    `held_seconds` after the request.
     """
 
     info: QueryInfo
@@ -280,6 +290,8 @@ class ViewHeader(Message):
     description: Any = None
     content_id: str = ""
     copies: list[ContentCopy] = []
+    mirror_key: str = ""
+    held_seconds: float = 0.0
 
 
 class GetLogs(Message):

@@ -100,6 +100,12 @@ class RelayedRequest(Message):
     message: bytes
 
 
+class MirrorView(Message):
+    """From the leader to a follower. The payload is the content of a view, for `GetMirroredView`."""
+
+    key: str
+
+
 class PreloadPlans(Message):
     """From the leader to the other masters: the plans of all running queries."""
 

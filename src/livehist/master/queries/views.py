@@ -11,15 +11,17 @@ from cachetools import TTLCache
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.errors import InvalidRequestError
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.total import Total
 from livehist.master.queries.view_content import Selections, describe_outputs, encode_view_part, start_view
 from livehist.master.queries.view_differences import PieceIndex, list_other_ranges
+from livehist.master.view_mirrors import MirroredView, MirrorWriter
 from livehist.merging.interface import PartialLostError
 from livehist.merging.part_stream import PartStream
 from livehist.merging.store import choose_part_bytes
 from livehist.model.client_messages import ContentCopy, GetView, ViewHeader, check_known_sequence
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
 from livehist.tasks import get_time
 from livehist.transport.interface import Reply
@@ -48,6 +50,7 @@ class _CachedView(NamedTuple):
     coverage: BitMap  # Its identity is that of the total.
     parts: PartStream[_ViewPart]
     byte_count: int  # An estimate, if it has several parts.
+    mirrored: MirroredView
 
 
 def _build_part(pieces: PieceIndex, buffers: list[Buffer]) -> _ViewPart:
@@ -63,7 +66,8 @@ def _count_index_bytes(index: PieceIndex) -> int:
 
 
 class ViewPublisher:
-    def __init__(self) -> None:
+    def __init__(self, mirrors: MirrorWriter | None = None) -> None:
+        self._mirrors = mirrors
         self._latest: TTLCache[_ViewKey, _CachedView] = TTLCache(
             CACHE_BYTES, CACHE_SECONDS, get_time, _count_entry_bytes
         )
@@ -78,15 +82,17 @@ class ViewPublisher:
             query.record_watcher()
         if is_paced := request.selections is None and not request.final_only:
             query.next_commit_at = -math.inf
-        commit_deadline = get_time() + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
+        commit_deadline = (requested_at := get_time()) + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
         if (item := await _wait_for_view(query, request, commit_deadline)) is None:
             return Reply()
         total, header = item
+        if request.max_byte_count is not None and total.shown.byte_count > request.max_byte_count:
+            raise InvalidRequestError(f"the outputs of query {query.id} exceed max_byte_count={request.max_byte_count}")
         description = None
         if request.describe_outputs:
             description = await query.results.read(query.id, describe_outputs, total.shown)
         try:
-            parts = await self._build_view(query, total, request.selections)
+            _, parts, _, mirrored = await self._build_view(query, total, request.selections)
         except PartialLostError:  # The client asks again.
             return Reply()
         base, copies = self._indexes.get((query.id, request.base_content_id)), list[ContentCopy]()
@@ -108,7 +114,14 @@ class ViewPublisher:
             if is_paced and total.byte_count > MIN_PACED_BYTES and not query.status.is_final:
                 query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
             content_id = self._save_index(query.id, await parts.list_parts())
-            return replace(message, description=description, content_id=content_id, copies=copies)
+            return replace(
+                message,
+                description=description,
+                content_id=content_id,
+                copies=copies,
+                mirror_key=mirror_key,
+                held_seconds=held_seconds,
+            )
 
         async def iter_later_items() -> AsyncIterator[list[Buffer] | Message]:
             with contextlib.suppress(PartialLostError):
@@ -116,7 +129,16 @@ class ViewPublisher:
                     yield await build_payload(index)
             yield await build_header()
 
-        payload = await build_payload(0)
+        payload, mirror_key, content = await build_payload(0), "", (await parts.get_part(0)).content
+        is_mostly_new = parts.count == 1 and 2 * count_bytes(payload) > len(content)
+        if (
+            is_mostly_new
+            and self._mirrors
+            and await self._mirrors.ensure_copy(mirrored, content, request.mirror_address)
+        ):
+            payload, mirror_key = [], mirrored.key
+            copies.clear()
+        held_seconds = get_time() - requested_at
         if parts.count == 1 and isinstance(header, ViewHeader):
             return Reply(await build_header(), payload)
         return Reply(payload=payload, continuation=iter_later_items())
@@ -129,7 +151,7 @@ class ViewPublisher:
         self._indexes[query_id, index.content_id] = index
         return index.content_id
 
-    async def _build_view(self, query: StoredQuery, total: Total, selections: Selections) -> PartStream[_ViewPart]:
+    async def _build_view(self, query: StoredQuery, total: Total, selections: Selections) -> _CachedView:
         """Return once the first part is ready. Each view is built once, however many clients wait for it."""
         key = (query.id, selections)
         async with self._build_locks.setdefault(key, asyncio.Lock()):
@@ -140,8 +162,8 @@ class ViewPublisher:
                     query.id, start_view, encode_view_part, _build_part, total.shown, selections, part_bytes
                 )
                 byte_count = len((await parts.get_part(0)).content) + (parts.count - 1) * part_bytes
-                view = self._latest[key] = _CachedView(total.coverage, parts, byte_count)
-        return view.parts
+                view = self._latest[key] = _CachedView(total.coverage, parts, byte_count, MirroredView())
+        return view
 
 
 async def _wait_for_header(header: asyncio.Future[Message], deadline: float) -> Message:
