@@ -294,6 +294,20 @@ async def test_concurrent_temporary_blobs_share_the_peers_and_get_their_third_co
     assert all(len(masters.list_holders(name)) == 3 for name in referenced_names)
 
 
+@run_with_virtual_clock
+async def test_new_leader_repairs_temporary_blobs_only_after_their_replacements_are_due():
+    masters = Masters()
+    _, blobs = await masters.elect_leader("a")
+    names = [await blobs.put("query", [content]) for content in (b"small", LARGE_CONTENT)]
+    await asyncio.sleep(1)
+    masters.unreachable_addresses.add("a")
+    masters.stores["c"].blobs.clear()
+    (await masters.start_leader("b", set(names))).inherit_temporary_blobs(names)
+    for expected_names in (names[:1], names):
+        await asyncio.sleep(4)
+        assert list(masters.stores["c"].blobs) == expected_names
+
+
 @pytest.mark.parametrize("faulty_address", "abc")
 @pytest.mark.parametrize(("attribute", "value"), [("is_full", True), ("write_seconds", 1000)])
 @run_with_virtual_clock

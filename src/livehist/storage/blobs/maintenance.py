@@ -42,6 +42,10 @@ class MaintainedStore(Protocol):
     def deferred_names(self) -> Collection[str]:
         """Blobs for which a majority suffices so far."""
 
+    @property
+    def unrepaired_names(self) -> Collection[str]:
+        """Blobs that are not copied at all so far."""
+
     async def get(self, name: str) -> Buffer: ...
 
     def get_protected_names(self) -> Collection[str]: ...
@@ -184,7 +188,7 @@ class BlobMaintenance:
         other_inventories = [other.stored_names for other in self._store.replicas if other.is_listed]
         names_by_copy_count: list[list[str]] = [[] for _ in range(len(other_inventories) + 1)]
         async for missing_names in _iter_slices(list(replica.missing_names)):
-            for name in sorted(missing_names):
+            for name in sorted(missing_names.difference(self._store.unrepaired_names)):
                 copy_count = sum([name in inventory for inventory in other_inventories])
                 if copy_count < self._store.quorum_size or name not in self._store.deferred_names:
                     names_by_copy_count[copy_count].append(name)

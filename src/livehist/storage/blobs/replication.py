@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from weakref import WeakValueDictionary
 
 from cachetools import TTLCache
@@ -31,6 +31,7 @@ from livehist.transport.interface import Network, Reply, Request
 MAX_LARGE_WRITES_PER_PEER = 3  # More would only fill the link's queue, in which commits and views also wait.
 MAX_UNCONTENDED_WRITES = 2  # Of large blobs.
 REPAIR_DELAY_SECONDS = 15.0  # For a temporary blob that only a majority has.
+INHERITED_REPAIR_DELAY_SECONDS = 5.0
 MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
 MAX_WRITES_PER_OWNER = 16
 MAX_READS_PER_OWNER = 8
@@ -77,6 +78,7 @@ class ReplicatedBlobStore:
         self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(2, len(self._peers)))
         self._large_write_count = 0  # With those that wait for a permit.
         self.deferred_names: TTLCache[str, None] = TTLCache(math.inf, REPAIR_DELAY_SECONDS, get_time)
+        self.unrepaired_names: TTLCache[str, None] = TTLCache(math.inf, INHERITED_REPAIR_DELAY_SECONDS, get_time)
         self._all_copies_until = -math.inf
         self._small_write_permits = asyncio.Semaphore(MAX_SMALL_WRITES)
         self._permits_by_owner: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
@@ -127,6 +129,12 @@ class ReplicatedBlobStore:
         if prefers_majority:
             self.deferred_names[name] = None
         return name
+
+    def inherit_temporary_blobs(self, names: Iterable[str]) -> None:
+        """Delay the repair of those of an earlier term. The commits that replace them need the same links."""
+        large_names = dict.fromkeys(name for name in names if sum_blob_bytes([name]) > SMALL_BLOB_BYTES)
+        self.deferred_names.update(large_names)
+        self.unrepaired_names.update(large_names)
 
     def require_all_copies(self) -> None:
         """While this is repeated, temporary blobs go to every master too."""
