@@ -255,3 +255,16 @@ def test_writer_is_offered_the_submaster_of_a_site_with_few_workers():
         {root: StoreNode(root[0], "", "", n) for root, n in slot_counts.items()}, 0
     )
     assert placement.list_remote_candidates("a0") == ["b0", "b-submaster"]
+
+
+@pytest.mark.parametrize(("timeout_fraction", "expected_ranks"), [(0.5, []), (1.1, [1])])
+def test_part_that_has_long_been_unreachable_is_recomputed_at_once(timeout_fraction, expected_ranks):
+    stores = FakeStores("a0 a1 b0 b1")
+    files = [stores.write_file(replicas, rank) for rank, replicas in enumerate(["a0 a1", "b0 b1"])]
+    stores.is_running = True
+    stores.advance(100)
+    stores.detach_nodes("b0", "b1")
+    stores.advance(timeout_fraction * build_job("ab")[0].options.unavailable_timeout)
+    stores.start_publication(files, [build_type_key(b"int64")] * 2)
+    stores.advance(10)
+    assert stores.recomputed_ranks == expected_ranks

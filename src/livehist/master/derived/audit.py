@@ -1,5 +1,6 @@
 """One comparison of the files of a query that are referenced with those that the stores hold."""
 
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
@@ -87,8 +88,10 @@ class Audit:
         }
         urgent_names = {file.name for file in new_files or ()}
         silent_roots = inventory.names_by_root.keys() - self.names_by_root.keys()
+        self._settled_names = self._find_settled_names(urgent_names)
+        self._unsettled_files = [file for file in self.files if file.name not in self._settled_names]
         for name, file in self._file_by_name.items():
-            if holders := self.list_holders(name):
+            if name not in self._settled_names and (holders := self.list_holders(name)):
                 self._plan_repair(file, holders, silent_roots, name in urgent_names, now)
 
     def list_holders(self, name: str) -> list[str]:
@@ -98,6 +101,13 @@ class Audit:
     def has_copy(self, file: FileRecord) -> bool:
         """Return whether a listed copy has been verified."""
         return any((root, file.name) in self._states.intact for root in self._roots_by_name[file.name])
+
+    def find_absence_start(self, file: FileRecord, now: float) -> float:
+        """Return since when `file` has certainly had no reachable copy: `now`, unless its unlisted roots have left."""
+        roots = [root for root in file.replicas if root not in self.names_by_root]
+        if self.list_holders(file.name) or not self._placement.nodes.keys().isdisjoint(roots):
+            return now
+        return max([self._placement.started_at, *map(self._placement.get_change_time, roots)])
 
     def list_target_sites(self, copies: list[Copy]) -> set[str]:
         nodes = self._placement.nodes
@@ -109,7 +119,7 @@ class Audit:
         A file that nothing refers to stays unless it `is_obsolete`. A copy that no record names stays until all targets
         have a verified one, and none of them is draining.
         """
-        recorded = {(root, file.name) for file in self.files for root in file.replicas}
+        recorded = {(root, file.name) for file in self._unsettled_files for root in file.replicas}
 
         def is_surplus(root: str, name: str) -> bool:
             if name not in self._file_by_name:
@@ -119,7 +129,7 @@ class Audit:
 
         surplus = {}
         for root, names in self.names_by_root.items():
-            if deleted_names := sorted(name for name in names if is_surplus(root, name)):
+            if deleted_names := sorted(name for name in names - self._settled_names if is_surplus(root, name)):
                 surplus[root] = deleted_names
                 names.difference_update(deleted_names)
                 for name in deleted_names:
@@ -140,16 +150,20 @@ class Audit:
 
     def find_moved_files(self) -> ReplicasByName:
         """Return the current replicas of each file that some record describes differently."""
-        replicas_by_name = {name: self._list_current_replicas(file) for name, file in self._file_by_name.items()}
+        names = {file.name for file in self._unsettled_files}
+        replicas_by_name = {name: self._list_current_replicas(self._file_by_name[name]) for name in names}
         return {
             file.name: replicas
-            for file in self.files
+            for file in self._unsettled_files
             if set(replicas := replicas_by_name[file.name]) != set(file.replicas)
         }
 
     def list_current_copies(self, moved: ReplicasByName) -> set[tuple[str, str]]:
-        """Return each (root, name)."""
-        return {(root, file.name) for file in self.files for root in moved.get(file.name, file.replicas)}
+        """Return each (root, name), but only one settled name for each root."""
+        copies = {(root, file.name) for file in self._unsettled_files for root in moved.get(file.name, file.replicas)}
+        for root, names in self.names_by_root.items():
+            copies.update((root, name) for name in itertools.islice(filter(self._settled_names.__contains__, names), 1))
+        return copies
 
     def list_stranded_files(self, moved: ReplicasByName, excluded_roots: frozenset[str]) -> list[FileRecord]:
         """Return the records of manifests that name no holder outside `excluded_roots`, although there is one."""
@@ -160,6 +174,28 @@ class Audit:
             and (holders := set(self.list_holders(file.name)) - excluded_roots)
             and holders.isdisjoint(file.replicas)
         ]
+
+    def _find_settled_names(self, urgent_names: set[str]) -> set[str]:
+        """Return the files that are on exactly their recorded replicas, and need neither a move nor a verification.
+
+        Most files are, so this pass decides the cost of a large audit.
+        """
+        states, placement = self._states, self._placement
+        if states.suspects_all:
+            return set()
+        unsettled_names = urgent_names.union(states.suspect_names, (name for _, name in states.corrupt))
+        unsettled_roots, min_count = (
+            placement.draining_roots | states.suspect_roots,
+            max(placement.diversity.copy_count, MIN_COPY_COUNT),
+        )
+        for file in self.files:
+            holders = self._roots_by_name[file.name]
+            is_placed = (
+                len(holders) >= min_count and set(holders) == set(file.replicas) and placement.is_spread(holders)
+            )
+            if not (is_placed and unsettled_roots.isdisjoint(holders)):
+                unsettled_names.add(file.name)
+        return self._file_by_name.keys() - unsettled_names
 
     def _plan_repair(
         self, file: FileRecord, holders: list[str], silent_roots: set[str], is_urgent: bool, now: float

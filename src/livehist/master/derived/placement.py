@@ -53,6 +53,7 @@ class CopyPlacement:
         self.draining_roots: frozenset[str] = frozenset()
         self.diversity = Diversity()
         self.pool_slots: dict[str, int] = {}  # Of the workers that write files, but hold none.
+        self.started_at = math.inf  # When the first node attached.
         self._changed_at_by_root: dict[str, float] = {}
         self._workers_by_site: dict[str, list[str]] = {}  # These two have the same sites, and no draining root.
         self._others_by_site: dict[str, list[str]] = {}
@@ -61,7 +62,7 @@ class CopyPlacement:
         """Return the roots that have attached, changed or left."""
         if roots := [root for root in {**self.nodes, **nodes} if nodes.get(root) != self.nodes.get(root)]:
             self._changed_at_by_root |= dict.fromkeys(roots, now)
-            self.nodes = nodes
+            self.nodes, self.started_at = nodes, min(self.started_at, now)
             self._index_nodes()
         return roots
 
@@ -127,7 +128,7 @@ class CopyPlacement:
         def build_sort_key(root: str) -> tuple[bool | int, ...]:
             """Two copies come first, and then their spread, even if only a failed node can provide that."""
             node = self.nodes[root]
-            prevents_spread = len(replicas) == copy_count - 1 and not self._is_spread([*replicas, root])
+            prevents_spread = len(replicas) == copy_count - 1 and not self.is_spread([*replicas, root])
             is_local = node.site == self.nodes[holders[0]].site
             shares_host = any(node.host == self.nodes[item].host for item in replicas if item in self.nodes)
             return (
@@ -144,7 +145,7 @@ class CopyPlacement:
 
         copy_count = self.diversity.copy_count
         replicas = [root for root in file.replicas if is_usable(root) and not has_failed(root)]
-        if len(replicas) >= copy_count and not self._is_spread(replicas):
+        if len(replicas) >= copy_count and not self.is_spread(replicas):
             replicas = sorted(replicas, key=lambda root: root not in holders)[: copy_count - 1]
         while len(replicas) < copy_count:
             known_roots = [root for root in (*holders, *file.replicas) if root in self.nodes and is_free(root)]
@@ -175,7 +176,7 @@ class CopyPlacement:
                 candidates += _rotate_list(list(filter(is_free, roots)), states.failure_counts_by_site[site])[:1]
         return list(dict.fromkeys(candidates))
 
-    def _is_spread(self, roots: list[str]) -> bool:
+    def is_spread(self, roots: list[str]) -> bool:
         """Return whether `roots` span two sites or, at a single site, two hosts, if the cluster has that many."""
         if not all(root in self.nodes for root in roots):
             return True  # An awaited node is judged when it is back.

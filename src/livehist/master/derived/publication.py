@@ -52,7 +52,10 @@ class Task:
 
 
 def _count_bytes_by_root(files: list[FileRecord]) -> Counter[str]:
-    return sum((Counter(dict.fromkeys(file.replicas, file.size)) for file in files), Counter())
+    byte_counts = Counter[str]()
+    for file in files:
+        byte_counts.update(dict.fromkeys(file.replicas, file.size))
+    return byte_counts
 
 
 def _count_rows(parts_by_target: PartsByTarget) -> Counter[Target]:
@@ -95,7 +98,7 @@ class Publication:
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
         self._unavailable_timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
         self._absent_since_by_name: dict[str, float] = {}  # Of the files that had no reachable copy at the last audit.
-        self._combinations_planned_at = now
+        self._started_at = self._combinations_planned_at = now
         self._failed_repair_count = 0
         self._failed_targets: set[str] = set()  # No third copy is awaited on these. Later audits add it.
         self._failed_sites: set[str] = set()  # Nor at these, which have failed to read a file.
@@ -224,6 +227,8 @@ class Publication:
         for file in map(self._relocate_file, files):
             change_times = [get_change_time(root) for root in file.replicas if root not in audit.names_by_root]
             absent_since = max([previous.get(file.name, now), *change_times])
+            if (left_at := audit.find_absence_start(file, now)) + self._unavailable_timeout <= self._started_at:
+                absent_since = left_at  # Its nodes were lost while the query ran.
             if not (change_times or audit.list_holders(file.name)) or now >= absent_since + self._unavailable_timeout:
                 lost_names.add(file.name)
             else:

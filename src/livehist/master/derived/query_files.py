@@ -12,8 +12,9 @@ from livehist.master.derived.placement import MIN_COPY_COUNT, CopyPlacement
 from livehist.model.derived import compute_listing_digest, parse_rank
 from livehist.model.files import FileRecord
 
-MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These two limit the audits of one query that changed references or digests cause.
+MIN_AUDIT_INTERVAL_SECONDS = 1.0  # These three limit the audits of one query that changed references or digests cause.
 LISTINGS_PER_SECOND = 100
+FILES_PER_SECOND = 10_000
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +47,7 @@ class QueryFiles:
     states: CopyStates = field(default_factory=CopyStates)
     late_suspect_names: set[str] = field(default_factory=set)  # The running repair's outcome may be older.
     known_names: set[str] = field(default_factory=set)  # Referenced during this term, but of no job in the history.
+    file_count: int = 0  # At the last audit.
     failed_audit_count: int = 0
     error: str = ""
     scrub_at: float = math.inf
@@ -57,7 +59,11 @@ class QueryFiles:
 
     @property
     def audit_interval(self) -> float:
-        return max(MIN_AUDIT_INTERVAL_SECONDS, len(self.digests_by_root) / LISTINGS_PER_SECOND)
+        return max(
+            MIN_AUDIT_INTERVAL_SECONDS,
+            len(self.digests_by_root) / LISTINGS_PER_SECOND,
+            self.file_count / FILES_PER_SECOND,
+        )
 
     @property
     def next_audit_at(self) -> float:
@@ -77,6 +83,7 @@ class QueryFiles:
     def record_repair(self, audit: Audit, outcome: RepairOutcome, placement: CopyPlacement) -> None:
         """`error` is empty afterwards unless the audit must be repeated."""
         self.audit, self.new_files, self.is_audited = None, None, not audit.inventory.error
+        self.file_count = len(audit.files)
         refusing_roots = {copy.target_root for copy in outcome.failed_copies if copy not in outcome.unreadable_copies}
         has_progressed = outcome.has_progressed or not refusing_roots <= self.states.failed_targets  # Others remain.
         self._record_outcome(audit, outcome, placement)
