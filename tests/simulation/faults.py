@@ -6,7 +6,7 @@ STEP_ACTIONS = ("crash", "crash", "pause", "isolation")
 
 
 class FaultInjector:
-    """Stays within the failure model: of three masters, only one ever loses data, and a sole master loses none."""
+    """Stays within the failure model: only a minority of the masters ever loses data."""
 
     def __init__(self, world, cluster):
         self._world = world

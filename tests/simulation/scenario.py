@@ -54,6 +54,7 @@ ROUND_LIMITS = {
     "livehist.master.epochs.MAX_SHORT_JOB_CHUNKS": 4,
 }
 # In these seeds, every query writes a skim.
+FIVE_MASTER_SEEDS = range(11_000_000, 12_000_000)
 DERIVED_SEEDS = range(2_000_000, 3_000_000)
 DERIVED_STEPS = ("derived file synced", "parts combined")
 DERIVED_LIMITS = {
@@ -167,6 +168,7 @@ class Scenario:
     def _build_hosts(self):
         random = self._random
         master_count = 3 if self.focus == "failover" else random.choice([1, 3])
+        master_count = 5 if self.seed in FIVE_MASTER_SEEDS else master_count
         hosts = [Host(f"m{index}", "master", f"s{index}", self._build_clock()) for index in range(master_count)]
         worker_counts = [random.choice([0, 1, 1, 2, 2, 3]) for _ in self.sites]
         worker_counts[random.randrange(len(self.sites))] = random.choice([1, 2, 3, 4, 5]) + 2 * (

@@ -173,10 +173,8 @@ class MetadataClient:
     def _has_quorum(self):
         """A member of the store may outlive its master's process, so only partitions and outages remove it."""
         has_condition, host = self._world.has_condition, self._host
-        return not has_condition("metadata outage", host) and (
-            not self._peers
-            or any(
-                not has_condition("partition", host, peer) and not has_condition("partition", peer, host)
-                for peer in self._peers
-            )
+        reachable_count = sum(
+            not has_condition("partition", host, peer) and not has_condition("partition", peer, host)
+            for peer in self._peers
         )
+        return not has_condition("metadata outage", host) and reachable_count >= len(self._peers) // 2

@@ -228,6 +228,7 @@ def test_stop_during_a_failover_saves_the_finished_chunks(monkeypatch, has_early
         await asyncio.sleep(1.5)
         master = script.world.hosts["m0"]
         [job] = get_parent(master).jobs.values()
+        await script.wait_until(lambda: job.ledger.claimed, timeout=1)  # A sample may have just saved them all.
         finished = job.ledger.claimed.copy()
         master.process.kill()
         for site in ("s0", "s1"):

@@ -1,12 +1,15 @@
-"""A successor commits while the previous leader still has its lease, and possibly some sites."""
+"""A successor commits while the previous leader still has its lease, and five masters lose two."""
 
 import asyncio
 
 import pytest
 
 from livehist.control.parent import LEASE_SECONDS
+from livehist.model.queries import Status
 from livehist.storage.metadata import election
 from tests.simulation.checker import Checker
+from tests.simulation.runner import run_seed
+from tests.simulation.scenario import FIVE_MASTER_SEEDS
 from tests.simulation.scripted import run_script
 
 EARLY_TAKEOVER_SEEDS = [1, 3, 5]  # In odd seeds, the host of a silent leader counts as silent.
@@ -56,3 +59,18 @@ def test_site_of_a_deposed_leader_starts_no_chunk_later_than_one_lease_after_its
         monkeypatch.setattr("livehist.master.leader.LEASE_SECONDS", 3600.0)
     replicas = (("s0-root",), ("s1-root",))
     run_script(monkeypatch, isolate_site, 3, replicas, seed=seed, worker_count=1, options={"unavailable_timeout": 60})
+
+
+def test_query_completes_while_two_leaders_of_five_masters_stay_cut_off(monkeypatch):
+    async def isolate_two_leaders(script):
+        await script.wait_for_coverage()
+        first = isolate_leader(script, site=None)
+        await script.wait_until(lambda: len(leaders := script.cluster.list_leaders()) == 1 and first not in leaders, 6)
+        isolate_leader(script, site=None)
+        assert await script.wait_for_status(timeout=30) is Status.COMPLETE
+
+    run_script(monkeypatch, isolate_two_leaders, master_count=5, seed=1)
+
+
+def test_seeds_with_five_masters_pass():
+    assert [outcome.error for outcome in map(run_seed, FIVE_MASTER_SEEDS[:20]) if outcome.error] == []
