@@ -87,15 +87,18 @@ def start_tls_cluster(stack, core_count, directory):
         return {"url": settings.url, "token": client.create_token("analyst"), "ca_file": settings.ca_file}
 
 
-def edit_analysis(analysis):
-    """Return code that no engine has seen. It seeds numpy, so that all engines draw the same numbers."""
+def edit_analysis(analysis, draws_numbers=True):
+    """Return code that no engine has seen. With `draws_numbers`, it seeds numpy, so that all engines draw alike."""
 
     def process_chunk(events, revision=uuid.uuid4()):  # noqa: B008
         warnings.simplefilter("ignore")
-        np.random.seed([int(Path(events.metadata["filename"]).stem.split("_")[-1]), events.metadata["entrystart"]])
         return analysis.process(events)
 
-    return process_chunk
+    def process_seeded_chunk(events):
+        np.random.seed([int(Path(events.metadata["filename"]).stem.split("_")[-1]), events.metadata["entrystart"]])
+        return process_chunk(events)
+
+    return process_seeded_chunk if draws_numbers else process_chunk
 
 
 def build_branch_filter(columns):
@@ -123,7 +126,8 @@ def run_engine(task):
     """Return the seconds of one call with its connection or its pool, the outputs, and livehist's metrics."""
     analysis = LOADERS[task["analysis"]](task["checkout"])
     fileset = {analysis.dataset: {"files": task["paths"], "metadata": analysis.metadata}}
-    function, options = edit_analysis(analysis.processor), {"chunksize": task["chunksize"], "schema": analysis.schema}
+    function = edit_analysis(analysis.processor, analysis.draws_numbers)
+    options = {"chunksize": task["chunksize"], "schema": analysis.schema}
     started_at, metrics = time.perf_counter(), None
     with ExitStack() as stack:
         if task["engine"] == "livehist":

@@ -31,6 +31,7 @@ class OutsideAnalysis(NamedTuple):
     schema: type = NanoAODSchema
     write_file: Callable = write_nanoaod
     dataset: str = "sample"
+    draws_numbers: bool = False
 
 
 def enter_directory(directory):
@@ -65,7 +66,7 @@ def load_agc(checkout, use_inference):
     enter_directory(script.parent)
     processor = load_definitions(script.read_text(), script)["TtbarAnalysis"](use_inference, False)
     metadata = {"process": "ttbar", "variation": "nominal", "nevts": 1_000_000, "xsec": 729.84}
-    return OutsideAnalysis(processor, metadata, ("models",) if use_inference else ())
+    return OutsideAnalysis(processor, metadata, ("models",) if use_inference else (), draws_numbers=True)
 
 
 def load_wr(checkout):

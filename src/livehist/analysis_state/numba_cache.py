@@ -195,14 +195,14 @@ def load_compiler() -> None:
 
 
 @contextmanager
-def cache_compilations(directory: Path) -> Iterator[None]:
-    """In a template, keep what libraries compile at their import in `directory`, unless that is not writable."""
+def cache_compilations(directory: Path) -> Iterator[bool]:
+    """In a template, keep what libraries compile in `directory`. Yield whether that is writable."""
     with suppress(OSError):
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "lock").touch()
         _share_compilations(directory)
     try:
-        yield
+        yield SharingDispatcher.cache_directory is not None
     finally:
         SharingDispatcher.cache_directory = None
 

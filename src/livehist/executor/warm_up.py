@@ -33,14 +33,27 @@ _SPARE_HEAP_BYTES = 32 << 20
 _SPARE_HEAP_DELAY_SECONDS = 2.0
 
 
+def _compile_ancestry_kernels() -> None:
+    """Each version of an analysis that uses `GenPart.children` or its relatives would compile these, for 1.7 s."""
+    from coffea.nanoevents import transforms
+
+    offsets, parents, identifiers = np.arange(2), np.full(1, -1), np.zeros(1, np.int32)
+    transforms.children([offsets, parents])
+    transforms.distinctParent([parents, identifiers])
+    transforms.distinctChildrenDeep([offsets, parents, identifiers])
+
+
 def preload_libraries(libraries: Iterable[str]) -> None:
+    """coffea compiles for 3 s at its import, unless that is cached."""
     earlier_names = set(sys.modules)
     profile_key = hashlib.sha256(encode_profile(get_profile()).encode()).hexdigest()[:16]
-    with cache_compilations(get_user_cache_directory() / f"numba-{profile_key}"):  # coffea compiles for 3 s.
+    with cache_compilations(get_user_cache_directory() / f"numba-{profile_key}") as is_cached:
         for library in sorted(libraries):
             with suppress(Exception):  # The executor reports it to the user.
                 for name in MODULES_BY_LIBRARY[library]:
                     importlib.import_module(name)
+                if library == "coffea" and is_cached:
+                    _compile_ancestry_kernels()
     install_patches(sys.modules.keys() - earlier_names)
 
 

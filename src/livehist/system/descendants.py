@@ -3,7 +3,6 @@
 An orphan becomes a child of the nearest ancestor that adopts orphans, and its inherited mark tells whose it is.
 """
 
-import glob
 import os
 import resource
 from collections.abc import Mapping
@@ -35,9 +34,13 @@ def read_mark(pid: int) -> int | None:
 
 def list_children(pid: int) -> list[int]:
     children: list[int] = []
-    for path in glob.glob(f"/proc/{pid}/task/*/children"):
-        with suppress(OSError):  # The thread has ended.
-            children += map(int, Path(path).read_bytes().split())
+    with suppress(OSError):
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with (
+                suppress(OSError),
+                open(f"/proc/{pid}/task/{thread_id}/children", "rb", 0) as file,
+            ):  # It may have ended.
+                children += map(int, file.read().split())
     return children
 
 

@@ -216,13 +216,16 @@ def test_idle_executor_returns_a_heap_that_exceeds_the_limit_when_another_takes_
     assert node.compute_outputs(analysis) == {process.pid}
 
 
-def wait_for_spare_pids(node):
-    def has_all_spares():
-        node.runner.run(asyncio.sleep(0.05))
-        return node.pool._launcher._spares
+def wait_for_spare_pids(node, libraries=()):
+    launcher = node.pool._launcher
+    template = node.runner.run(launcher.templates.get_template(frozenset(libraries)))
 
-    wait_until(has_all_spares)
-    return {executor._pid for executor in node.pool._launcher._spares}
+    def list_spare_pids():
+        node.runner.run(asyncio.sleep(0.05))
+        return {executor._pid for executor, parent in launcher._spares.items() if parent is template}
+
+    wait_until(list_spare_pids)
+    return list_spare_pids()
 
 
 def test_spare_executor_serves_one_user_and_is_replaced_when_the_pool_is_idle(node):
@@ -230,6 +233,19 @@ def test_spare_executor_serves_one_user_and_is_replaced_when_the_pool_is_idle(no
     pids = [node.compute_outputs(collect_pids, user=f"new{index}").pop() for index in range(len(spare_pids) + 1)]
     assert set(pids[:-1]) == spare_pids and pids[-1] not in spare_pids
     assert wait_for_spare_pids(node).isdisjoint(pids)
+
+
+def test_busy_pool_replaces_its_spares_and_forks_those_of_the_last_library_template(node, monkeypatch):
+    def analysis(events):
+        import pandas
+
+        return {os.getpid(), pandas.__name__}
+
+    node.compute_outputs(analysis, user="first")
+    monkeypatch.setattr(node.pool, "_slot_count", 0)  # No number of runs counts as idle.
+    (spare_pid,) = wait_for_spare_pids(node, ["pandas"])
+    monkeypatch.undo()
+    assert node.compute_outputs(analysis, user="second") == {spare_pid, "pandas"}
 
 
 def test_killed_spare_executors_fail_no_chunk(node):

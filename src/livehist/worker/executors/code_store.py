@@ -5,10 +5,11 @@ import errno
 import hashlib
 import itertools
 import os
+import posixpath
 import tempfile
 from collections import OrderedDict
 from collections.abc import Iterable, Mapping
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -129,12 +130,15 @@ class CodeStore:
 
 
 def _list_files(code: Code) -> dict[str, tuple[str, ...]]:
-    """Return the digests of each file's pieces, by its path in a code directory."""
+    """Return the digests of each file's pieces, by its path in a code directory.
+
+    A package may have a thousand files, and `pathlib` would take most of a directory's creation.
+    """
     files = {protocol.ANALYSIS_FILE: [code.function_digest]}
     files |= {protocol.ENVIRONMENT_FILE: [code.environment_digest]} if code.environment_digest else {}
     files |= {f"{protocol.PIECES_DIRECTORY}/{digest}": [digest] for digest in code.pickle_digests}
     for name, digest in code.files:
-        files.setdefault(f"{protocol.FILES_DIRECTORY}/{PurePosixPath(name)}", []).append(digest)
+        files.setdefault(f"{protocol.FILES_DIRECTORY}/{posixpath.normpath(name)}", []).append(digest)
     return {name: tuple(digests) for name, digests in files.items()}
 
 
@@ -144,12 +148,12 @@ def _link_files(
     """Create the subdirectories, and return those of `files` that could not be linked to `sources`."""
     for name in (protocol.FILES_DIRECTORY, protocol.NUMBA_DIRECTORY, protocol.TEMPORARY_DIRECTORY):
         (directory / name).mkdir()
-    for parent in {os.path.dirname(directory / name) for name in files}:
-        os.makedirs(parent, exist_ok=True)
+    for parent in set(map(os.path.dirname, files)):
+        os.makedirs(directory / parent, exist_ok=True)
     missing = {}
     for name, digests in files.items():
         try:
-            os.link(sources[name, digests], directory / name)
+            os.link(sources[name, digests], f"{directory}/{name}")
         except (KeyError, OSError):  # Its directory may have been evicted meanwhile.
             missing[name] = digests
     return missing
@@ -159,7 +163,7 @@ def _append_pieces(directory: Path, pieces: list[tuple[str, str]], artifacts: Ma
     for name, digest in pieces:
         if hashlib.sha256(artifacts[digest]).hexdigest() != digest:
             raise UnavailableError(f"the content of artifact {digest} does not match its digest")
-        with open(directory / name, "ab") as file:
+        with open(f"{directory}/{name}", "ab") as file:
             file.write(artifacts[digest])
 
 
@@ -167,7 +171,7 @@ def _complete_directory(directory: Path, parent_directory: Path, code: Code) -> 
     header = _decode_header((directory / protocol.ANALYSIS_FILE).read_bytes())
     if code.environment_digest is None:
         (directory / protocol.ENVIRONMENT_FILE).write_bytes(encode({}))
-    byte_count = sum(os.path.getsize(directory / name) for name in _list_files(code))
+    byte_count = sum(os.path.getsize(f"{directory}/{name}") for name in _list_files(code))
     # Moved only when complete, since an environment's template could replace a path in it with a link.
     parent_directory.mkdir(exist_ok=True)
     return CodeDirectory(directory.rename(parent_directory / directory.name), frozenset(header.libraries), byte_count)
@@ -184,8 +188,8 @@ def _has_result(task: asyncio.Task[CodeDirectory]) -> bool:
 
 def _check_paths(code: Code) -> None:
     for relative_path in (*code.pickle_digests, *(name for name, _ in code.files)):
-        path = PurePosixPath(relative_path)
-        if path.is_absolute() or ".." in path.parts or not path.parts or "\0" in relative_path:
+        names = set(relative_path.split("/")) - {"", "."}
+        if relative_path.startswith("/") or ".." in names or not names or "\0" in relative_path:
             raise InvalidRequestError(f"the shipped file {relative_path!r} is outside the working directory")
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+from collections import Counter
 from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -15,7 +17,7 @@ from livehist.errors import LivehistError, UnavailableError
 from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
 from livehist.system.directory_removal import remove_directory
 from livehist.system.hash_secret import can_set_hash_secret
-from livehist.tasks import run_all
+from livehist.tasks import get_time, run_all
 from livehist.worker.executors.code_store import CodeDirectory, CodeKey, CodeStore
 from livehist.worker.executors.environments import MIN_UNUSED_SECONDS, EnvironmentKey, EnvironmentTemplates
 from livehist.worker.executors.processes import ExecutorProcess
@@ -25,8 +27,9 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-MAX_SPARE_COUNT = 16  # Each holds about 50 MB.
+MAX_SPARE_COUNT = 16  # Per template. Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
+BUSY_SPARE_DELAY_SECONDS = 0.5  # After the start of an executor, whose query may be a trial.
 RETRY_DELAY_SECONDS = 0.5
 WARM_UP_DELAY_SECONDS, MAX_WARM_UP_DELAY_SECONDS = 2.0, 30.0  # Of a deferred one. It waits for idle slots.
 MAX_LIBRARY_SET_COUNT = 1024
@@ -34,6 +37,7 @@ MAX_LIBRARY_SET_COUNT = 1024
 
 class ExecutorLauncher:
     """A spare is forked and warmed up in advance. It has run no user code, and is assigned to one job for good.
+    The base template has spares, and so has the most recently used of its forks.
 
     If the kernel cannot confine executors, only `trusted_users` may run analyses; None trusts everyone.
     """
@@ -54,20 +58,22 @@ class ExecutorLauncher:
         self._code_store = code_store
         self._trusted_users = trusted_users
         self._spare_count = min(slot_count, MAX_SPARE_COUNT)
-        self._spares: list[ExecutorProcess] = []
+        self._spares: dict[ExecutorProcess, TemplateProcess] = {}
+        self._library_template: TemplateProcess | None = None
+        self._assigned_at = -math.inf
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def start(self, can_start_spare: Callable[[], bool], preloads_coffea: bool) -> None:
+    async def start(self, is_idle: Callable[[], bool], has_memory: Callable[[], bool], preloads_coffea: bool) -> None:
         self._code_store.clear()
-        await self.templates.get_template()
-        await run_all(self._add_spare() for _ in range(0 if self._defers_warm_up else self._spare_count))
-        self.start_task(self._replace_spares(can_start_spare))
+        template = await self.templates.get_template()
+        await run_all(self._add_spare(template) for _ in range(0 if self._defers_warm_up else self._spare_count))
+        self.start_task(self._replace_spares(is_idle, has_memory))
         self.start_task(self._limit_unseeded_templates())
-        if preloads_coffea and "coffea" in get_profile() and can_start_spare():
-            self.start_task(self.templates.get_template(COFFEA_LIBRARIES))
+        if preloads_coffea and "coffea" in get_profile() and has_memory():
+            self.start_task(self._preload_coffea())
 
     async def close(self) -> None:
         for executor in (*self._spares, *self._assigned):
@@ -98,8 +104,10 @@ class ExecutorLauncher:
         await self._code_store.evict_directories(list_keys_in_use())
         environment, libraries = _get_environment_key(key), self._get_libraries(user, directory)
         template = await self._get_template(key, environment, libraries)
-        spare = None if libraries or self._needs_own_templates(environment) else self._take_spare()
-        executor = spare or await self._fork_executor(template, is_spare=False)
+        if libraries and not self._needs_own_templates(environment):
+            self._library_template = template
+        self._assigned_at = get_time()
+        executor = self._take_spare(template) or await self._fork_executor(template, is_spare=False)
         executor.libraries = libraries
         self._assigned = [*self._assigned, executor]
         try:
@@ -125,7 +133,8 @@ class ExecutorLauncher:
 
     def evict_process(self) -> bool:
         """End a spare or an unused template, or return False if there is none."""
-        if spare := self._take_spare():
+        if spare := next(reversed(self._spares), None):
+            del self._spares[spare]
             self._assigned = [*self._assigned, spare]
             self.discard_executor(spare)
         keys = self.environments.list_keys(is_unseeded=False)
@@ -159,16 +168,21 @@ class ExecutorLauncher:
             templates = await self.environments.get_templates(environment, directory)
         return await templates.get_template(frozenset(libraries))
 
-    def _take_spare(self) -> ExecutorProcess | None:
+    def _take_spare(self, template: TemplateProcess) -> ExecutorProcess | None:
         self.spare_check_due.set()
-        while self._spares:
-            if (executor := self._spares.pop()).is_alive:
+        for executor in [executor for executor, parent in reversed(self._spares.items()) if parent is template]:
+            del self._spares[executor]
+            if executor.is_alive:
                 return executor
             self.discard_executor(executor)
         return None
 
-    async def _add_spare(self) -> None:
-        self._spares.append(await self._fork_executor(await self.templates.get_template(), is_spare=True))
+    async def _preload_coffea(self) -> None:
+        template = await self.templates.get_template(COFFEA_LIBRARIES)
+        self._library_template = self._library_template or template
+
+    async def _add_spare(self, template: TemplateProcess) -> None:
+        self._spares[await self._fork_executor(template, is_spare=True)] = template
 
     async def _warm_up_template(self, is_idle: Callable[[], bool]) -> None:
         for _ in range(round(MAX_WARM_UP_DELAY_SECONDS / WARM_UP_DELAY_SECONDS)):
@@ -178,20 +192,29 @@ class ExecutorLauncher:
         with suppress(LivehistError, OSError):  # The next template starts warm.
             await self.templates.warm_up()
 
-    async def _replace_spares(self, can_start_spare: Callable[[], bool]) -> None:
+    async def _replace_spares(self, is_idle: Callable[[], bool], has_memory: Callable[[], bool]) -> None:
         if self._defers_warm_up:
-            await self._warm_up_template(can_start_spare)
+            await self._warm_up_template(is_idle)
         while True:
-            if len(self._spares) >= self._spare_count or not can_start_spare():
-                self.spare_check_due.clear()
-                await self.spare_check_due.wait()
-                await asyncio.sleep(SPARE_DELAY_SECONDS)
-            else:
-                try:
-                    await self._add_spare()
-                except (LivehistError, OSError) as error:
-                    logger.warning("cannot start a spare executor: %s", error)
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+            try:
+                may_start = is_idle() or get_time() > self._assigned_at + BUSY_SPARE_DELAY_SECONDS
+                if may_start and (template := await self._find_template_without_spares()) and has_memory():
+                    await self._add_spare(template)
+                    continue
+            except (LivehistError, OSError) as error:
+                logger.warning("cannot start a spare executor: %s", error)
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            self.spare_check_due.clear()
+            await self.spare_check_due.wait()
+            await asyncio.sleep(SPARE_DELAY_SECONDS)
+
+    async def _find_template_without_spares(self) -> TemplateProcess | None:
+        templates = [await self.templates.get_template(), self._library_template]
+        for spare in [spare for spare, parent in self._spares.items() if parent not in templates]:
+            del self._spares[spare]
+            self.discard_executor(spare)
+        counts = Counter(self._spares.values())
+        return next((item for item in templates if item and counts[item] < self._spare_count and item.is_alive), None)
 
     async def _limit_unseeded_templates(self) -> None:
         while True:
