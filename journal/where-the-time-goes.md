@@ -78,6 +78,10 @@ Each worker wrote 14 MB/s, and its daemon took 15% of the core.
 2. Does open traffic from 45 default processes complete on 60 workers, and what do its queries wait for? Those processes and workers do not fit on one
    machine's cores together.
 
+3. Does the new design hold on 480 workers? Only there are some machines much slower than the rest, do 80 workers merge in one round, and does the leader handle 16,000 files
+   per query. The run times the registration, both full-size queries, the three queries of small files and open traffic, and then a quarter and a skim while 5% of the workers and the
+   leader are killed and a site is cut off for 20 s.
+
 The second question is asked twice: once early enough to act on the answer, and once for the final code.
 
 ## e8b47a4e: full size on twelve workers

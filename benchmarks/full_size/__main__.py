@@ -10,6 +10,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import loky
@@ -21,10 +22,10 @@ from benchmarks.full_size.analysis import watch_query
 from benchmarks.full_size.bare_loop import measure_scan
 from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, count_sites, link_files, write_sources
 from benchmarks.processes import start_analyst, start_cluster
-from benchmarks.timing import time_call
 
 FILES_PER_WORKER = 20_000 / 600
 MAX_LOCAL_WORKER_COUNT = 12
+PROGRESS_LEVELS = (0.5, 0.9, 0.99)
 # A worker of 4 GiB. Local files are few, and the column cache would answer for all their other names.
 LOCAL_WORKER_SETTINGS = {"memory_limit_bytes": 3 << 30, "column_cache_bytes": 0}
 
@@ -57,6 +58,7 @@ def parse_arguments(argv):
         command.add_argument("--files-per-worker", type=float, default=file_count, help="without second replicas")
         command.add_argument("--distinct-files", type=int, default=source_count, help="on this machine's disk")
     data.add_argument("--worker-index", type=int, required=True, help="workers are numbered site by site")
+    limit.add_argument("--files", type=int, help="how many of the distinct files to read")
     for command in limit, query, local:
         command.add_argument("--collections", type=int, nargs="+", default=[10, 40], help="to read, of 40")
     query.add_argument("--files-per-second", type=float, nargs="+", help="the sums of the workers' `limit` figures")
@@ -81,7 +83,7 @@ def write_data(arguments):
 
 def print_scan_rates(arguments):
     """Time the bare loop over one worker's distinct files, read from its disk."""
-    paths = sorted(arguments.directory.glob(f"sources/events{arguments.events}-*"))
+    paths = sorted(arguments.directory.glob(f"sources/events{arguments.events}-*"))[: arguments.files]
     for collection_count in arguments.collections:
         byte_count, seconds = measure_scan(paths, collection_count, is_direct=True)
         print(f"{collection_count} collections: {1 / seconds:.4f} files/s, {byte_count / seconds / 1e6:.0f} MB/s")
@@ -93,12 +95,30 @@ def print_timeline(settings, query_id):
     subprocess.run(command, env=os.environ | variables, check=True)
 
 
+def describe_progress(progress):
+    """`progress` has (seconds, fraction) pairs in increasing order."""
+    times = {level: [seconds for seconds, fraction in progress if fraction >= level] for level in PROGRESS_LEVELS}
+    return ", ".join(f"{level:.0%} at {seconds[0]:.1f} s" for level, seconds in times.items() if seconds)
+
+
+def register_files(admin):
+    started_at, progress = time.monotonic(), []
+
+    def record_progress(scanned_count, replica_count):
+        progress.append((time.monotonic() - started_at, scanned_count / max(1, replica_count)))
+
+    admin.register_dataset(DATASET, f"{DATASET}/*.root", allow_duplicates=True, report_progress=record_progress)
+    return f"registration: {time.monotonic() - started_at:.1f} s; {describe_progress(progress)}"
+
+
 def describe_run(run, limit_seconds):
     times = [seconds for seconds, _ in run.progress] or [run.seconds]
     fraction = run.progress[-1][1] if run.progress else 0
     text = f"{run.status} in {run.seconds:.1f} s" + (f", at {fraction:.1%}" if fraction < 1 else "")
     if limit_seconds and fraction:
         text += f"; limit {limit_seconds:.1f} s, ratio {run.seconds / fraction / limit_seconds:.2f}"
+    if run.progress:
+        text += f"; {describe_progress(run.progress)}"
     gap = np.diff([0, *times]).max()
     return f"{text}; {len(run.progress)} correct views, the first at {times[0]:.1f} s, longest gap {gap:.1f} s"
 
@@ -108,8 +128,8 @@ def time_queries(settings, rates, arguments):
     summaries = []
     with livehist.connect(**settings) as admin, start_analyst(admin, settings, "analyst") as analyst:
         if DATASET not in (info.name for info in admin.list_datasets()):
-            seconds, _ = time_call(admin.register_dataset, DATASET, f"{DATASET}/*.root", allow_duplicates=True)
-            summaries.append(f"registration: {seconds:.1f} s")
+            summaries.append(register_files(admin))
+            print(summaries[-1], flush=True)
         info = admin.get_dataset(DATASET)
         print(f"{info.file_count:,} files, {info.event_count:,} events, {info.byte_count / 1e9:,.1f} GB", flush=True)
         for collection_count, rate in zip(arguments.collections, rates, strict=True):
@@ -120,6 +140,7 @@ def time_queries(settings, rates, arguments):
                     f"{collection_count} collections: {describe_run(run, rate and info.file_count / rate)}"
                 )
                 print(f"\n{summaries[-1]}", flush=True)
+                print("views:", ", ".join(f"{seconds:.1f} {fraction:.1%}" for seconds, fraction in run.progress))
                 print_timeline(settings, run.query_id)
     print("", *summaries, sep="\n")
 
