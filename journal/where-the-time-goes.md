@@ -81,6 +81,9 @@ Each worker wrote 14 MB/s, and its daemon took 15% of the core.
 3. Does the new design hold on 480 workers? Only there are some machines much slower than the rest, do 80 workers merge in one round, and does the leader handle 16,000 files
    per query. The run times the registration, both full-size queries, the three queries of small files and open traffic, and then a quarter and a skim while 5% of the workers and the
    leader are killed and a site is cut off for 20 s.
+4. What does less Python per branch gain on the same twelve machines, also with slow disks, and how long does Dask take there with its best settings? On 60 workers, how long do
+   Dask's 22 MB result and the registration of 20,000 files on storage that verifies its own checksums take?
+5. What do the changes that followed from the third question gain on 480 workers? The sites' imbalance and the final merging round do not show on fewer.
 
 The second question is asked twice: once early enough to act on the answer, and once for the final code.
 

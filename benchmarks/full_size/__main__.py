@@ -20,10 +20,9 @@ import psutil
 import livehist
 from benchmarks.full_size.analysis import watch_query
 from benchmarks.full_size.bare_loop import measure_scan
-from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, count_sites, link_files, write_sources
+from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, FILES_PER_WORKER, count_sites, link_files, write_sources
 from benchmarks.processes import start_analyst, start_cluster
 
-FILES_PER_WORKER = 20_000 / 600
 MAX_LOCAL_WORKER_COUNT = 12
 PROGRESS_LEVELS = (0.5, 0.9, 0.99)
 # A worker of 4 GiB. Local files are few, and the column cache would answer for all their other names.

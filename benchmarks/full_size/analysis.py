@@ -79,23 +79,27 @@ class ViewChecker:
         self._checksums = np.cumulative_sum(compute_checksums(event_count, collection_count), include_initial=True)
         self._projections = np.cumulative_sum(_compute_projections(event_count), include_initial=True)
 
-    def check_view(self, view):
-        """Raise `AssertionError` unless the outputs of `view` are those of exactly the ranges that it lists."""
-        starts, stops = np.array([(item.start, item.stop) for item in view.coverage]).T
+    def check_outputs(self, outputs, coverage):
+        """Raise `AssertionError` unless `outputs` are those of exactly the `EventRange`s in `coverage`."""
+        starts, stops = np.array([(item.start, item.stop) for item in coverage]).T
         expected = {
-            "events": view.event_count,
+            "events": (stops - starts).sum(),
             "checksum": sum((self._checksums[stops] - self._checksums[starts]).tolist()),
-            "names": sum((item.stop - item.start) * zlib.crc32(item.file.encode()) for item in view.coverage),
+            "names": sum((item.stop - item.start) * zlib.crc32(item.file.encode()) for item in coverage),
         }
-        if view.outputs["sums"] != expected or (stops - starts).sum() != view.event_count:
-            raise AssertionError(f"{view} has the sums {view.outputs['sums']}, expected {expected}")
-        if view.status == "complete" and view.event_count != view.total_event_count:
-            raise AssertionError(f"{view} lacks events")
-        histogram = view.outputs["occupancy"]
+        if outputs["sums"] != expected:
+            raise AssertionError(f"the outputs have the sums {outputs['sums']}, expected {expected}")
+        histogram = outputs["occupancy"]
         projection = np.einsum("i,ij,j", _X_FACTORS, histogram.values() + histogram.variances(), _Y_FACTORS)
         expected_projection = (self._projections[stops] - self._projections[starts]).sum()
         if not abs(projection - expected_projection) <= TOLERANCE * expected_projection:
-            raise AssertionError(f"{view} has the projection {projection}, expected {expected_projection}")
+            raise AssertionError(f"the outputs have the projection {projection}, expected {expected_projection}")
+
+    def check_view(self, view):
+        self.check_outputs(view.outputs, view.coverage)
+        event_count = view.outputs["sums"]["events"]
+        if event_count != view.event_count or (view.status == "complete" and event_count != view.total_event_count):
+            raise AssertionError(f"{view} lists {event_count} events")
 
 
 def watch_query(client, event_count, collection_count, options, timeout):

@@ -14,6 +14,7 @@ MEAN_OBJECT_COUNT = 42
 CLUSTER_SIZE = 625  # Events. They take about 30 MB, like a cluster that ROOT writes by default.
 MAX_SITE_COUNT = 6
 DATASET = "large"
+FILES_PER_WORKER = 20_000 / 600
 _UUID = uuid.UUID("6c697665-6869-7374-2066-756c6c730000")
 _TIMESTAMP = 25 << 26 | 1 << 22 | 1 << 17  # 2020-01-01 as a TDatime.
 
@@ -71,16 +72,25 @@ def count_sites(worker_count):
     return max(count for count in range(1, MAX_SITE_COUNT + 1) if worker_count % count == 0)
 
 
-def link_files(root, sources, worker_index, worker_count, file_count):
-    """Give a worker its names of the data set, as hard links. Workers are numbered site by site.
+def format_file_name(file_index):
+    return f"{DATASET}/part{file_index:06}.root"
 
-    Each file has a second replica at another site. Those of one worker's files are spread over all other sites.
+
+def list_holders(file_index, worker_count):
+    """Return the indexes of the two workers that store a file. Workers are numbered site by site.
+
+    The second replicas of one worker's files are spread over the workers at its position in the other sites.
     """
-    directory, site_count = root / DATASET, count_sites(worker_count)
-    shutil.rmtree(directory, ignore_errors=True)
-    directory.mkdir(parents=True)
+    site_count = count_sites(worker_count)
+    position, owner = divmod(file_index, worker_count)
+    site_distance = 1 + position % max(1, site_count - 1)
+    return owner, (owner + site_distance * worker_count // site_count) % worker_count
+
+
+def link_files(root, sources, worker_index, worker_count, file_count):
+    """Give a worker its names of the data set, as hard links."""
+    shutil.rmtree(root / DATASET, ignore_errors=True)
+    (root / DATASET).mkdir(parents=True)
     for index in range(file_count):
-        position, owner = divmod(index, worker_count)
-        site_distance = 1 + position % max(1, site_count - 1)
-        if worker_index in (owner, (owner + site_distance * worker_count // site_count) % worker_count):
-            (directory / f"part{index:06}.root").hardlink_to(sources[(position + owner) % len(sources)])
+        if worker_index in list_holders(index, worker_count):
+            (root / format_file_name(index)).hardlink_to(sources[sum(divmod(index, worker_count)) % len(sources)])
