@@ -180,3 +180,60 @@ The limit of a trial is about 0.1 s of round trips; the queries' CPU time was 22
 
 **The tail of whole data sets has not improved.** The slowest query needed only 22 s of CPU time on 60 workers, but its workers waited 180 s for bytes, and it had the run's longest gap between views, 6.3 s. Its three
 last workers were at the site with the most data, and all caches were still empty. In such periods, the daemons and interrupts take a quarter of every core. Reads between busy one-core workers are what stands in the way.
+
+## 6a38a05d: 480 workers
+
+This is the first run of the new design above 60 workers. The cluster was that of 94c0d2c, on other machines: 480 one-core workers, sub-masters of four cores and masters of eight. The full-size
+data set had 16,000 files, 640 million events and 32 TB, and the small files had as many events. Options and client processes were the defaults, except that workers logged each call. py-spy sampled
+the masters and two sub-masters throughout. **Every checked view and result was right.** Each figure is one run.
+
+The bare loop ran on all 480 workers at once, after the queries, at 240 to 538 MB/s per core and 388 on average. A full-size limit is the query's bytes at the sum of those rates. For small files it is
+the query's CPU time per slot, plus 0.1 s of round trips, or 1.3 s for a pipelined merge. The disks were hardly ever the limit: they delivered up to 2.7 GB/s, so their hosts had probably cached them.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last | At 94c0d2c |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes | **335** | 172; 1.95 | 278, 300, 334 | 75, 7, 0, 8, 2, 7% | Six workers that hold each other's replicas were slow together. | Not run |
+| A quarter | **67.1** | 43.2; 1.55 | 56.7, 61.4, 66.1 | 71, 11, 0, 7, 3, 7% | The same | Unfinished at 200 |
+| A quarter; 24 workers lose power at 18, the leader at 28, and a site is cut off from 42 to 62 | 88.2 | 49, for the slots that remained; 1.8 | 69.2, 76.7, 86.9 | From 31 on: 60, 9, 0, 6, 3, 22% | Files whose other replica was dead waited for the site. | Unfinished at 170 |
+| A skim of a fifth of the bytes, under the same faults | **Not complete**: all chunks at 165 | 40 | 135, 148, 165 | From 29 on: 30, 16, 0, 9, 8, 37% | The saturated leader; see below | Not run |
+| Registration of 64 TB | 211 | About 80, the median worker's busy time | 151, 200, 210 | 25, 13, 1, 1, 2, 59% | Each site's batch waits for its slowest root. | About 490 |
+| Three cached columns of small files | 1.19, 1.41, 1.43, 1.57; the first 2.12 | 0.29; 4.9 | 0.46, 0.73, 1.22 | 33, 8, 0, 6, 2, 52% | A dozen chunks waited for a neighbor's bytes. | 1.9 to 2.4; 7.9 |
+| 22 MB from small files | 7.7, 7.8, 9.0 | 3.1; 2.5 | 4.1, 5.0, 5.4 | 36, 13, 0, 17, 7, 27% | The site with the most data | 11.2 to 15.5 |
+| Combinatorics | 12.2, 14.6 | 2.9; 4.2 | 7.0, 8.8, 12.0 | 31, 17, 0, 7, 5, 41% | That site, then chunks of 4 to 5 s | 24 |
+
+### What stands between each row and its limit
+
+- **All bytes and a quarter: Python per branch and call.** The workers were all busy for the first 260 of 335 s. In `perf` samples of a typical worker, the interpreter had 33% and zstd 36%; on one
+  with a third of the speed they had 54% and 11%. A contended host thus slows the interpreter far more than the bare loop, whose slowest worker had 62% of the average rate.
+- **The tail is now 16% of the time.** The slowest worker ran 125 calls and the median one 575, so replicas do even out speeds. But the benchmark's replicas form 80 closed groups of six workers,
+  and the last six were one group. The others could only have read from them, which costs a holder more of its core than processing does on these machines. The end came at 1.13 times twice the time at which
+  a view had half of the events, or 1.19 times by the workers' own progress. For a quarter it came at 0.95, and with faults at 1.07.
+- **Views are frequent, but their coverage is not.** They were at most 4.0 s apart, and 6.2 s at the leader's loss. Yet only an epoch, every 8 s, adds much: a sample adds one worker's chunks, 0.01%.
+  The quarter showed 85% from 52 s to 66 s. `benchmarks.full_size` now also reports the longest wait for an average second's events.
+- **The faults cost 21 s,** of which the missing slots explain 8 s. The next leader led after 1.0 s and had loaded its records after 1.7 s. The workers lost about a second to that, and 2.6% of the calls were repeated.
+- **The skim exposed passes over all parts.** From about 70 s on, the leader used a whole core, two thirds of it on auditing 64,000 parts after every inventory and every repair. Some parts had both
+  copies on dead workers, so the query stayed `running` at 100%, and `stop()` took 63 s. Its rows were therefore not checked. Even before the first fault it ran at a third of a scan's rate, with the workers' kernels at 26%.
+  Each part is copied to another site, and this emulated network delays the first packets to a peer that has been silent for 30 s.
+- **Registration has a barrier.** A site scans 16 files per root and waits for all 80 roots. One worker was busy for all 200 s, and the median one for 38% of them. Every replica must be read, so the slowest root
+  remains the bound without the barrier.
+- **A short scan is mostly its tail.** All but 0.3% of its 17,700 calls had started 0.55 s after the first. Idle workers then took chunks of 5 ms from busy neighbors, and waited 0.4 to 0.7 s for the first bytes over a new connection.
+- **Uneven sites bound the other small queries.** In combinatorics, the site with the least data ran dry after 2 s and that with the most after 8 s, and only 3 to 5% of the bytes crossed a link.
+- **22 MB take 1.9 to 2.4 s after the last chunk,** against 5 s before. The last site's round among 80 workers has 1.6 to 2.0 s of that, and the commit 0.5 to 0.9. Workers no longer write to their disks for it.
+
+### Open traffic
+
+270 queries from 45 default processes in 180 s, at the standard rate. All 266 that their owners did not cancel completed, with right answers. The queries' CPU time was 26% of the slots' time.
+
+| Queries | Count | Median | p95 | Slowest | On 60 workers, at d38844b7 |
+| --- | --- | --- | --- | --- | --- |
+| Trials of up to 30 files | 150 | 0.73 | 2.9 | 5.6 | 0.44, 1.8, 3.8 |
+| Scans of whole data sets | 33 | 3.8 | 16.0 | 23.6 | 1.3, 8.8, 10.6 |
+| The burst of six `combinatorics` | 6 | 41.8 | | 45.5 | 14.7, slowest 16.1 |
+| All that were not to be cancelled | 257 | 1.25 | 21.3 | 57.4 | 0.71, 10.6, 33.3 |
+
+The mean worker spent 25% computing, 17% in the kernel, 12% sending and merging, 5% stolen, 5% waiting within chunks and 35% without chunks. The longest gap between views was 6.2 s.
+
+- **The site with the most data is the bottleneck.** Its workers were 77% busy and the last site's 43%. Links do not grow with the cluster, so a smaller share of its work can move than with 60 workers. Slow scans had a first
+  view after 1 s, and then waited behind other users' chunks there.
+- **The slowest trials had 22 MB results.** Their chunks ended after 1 to 1.6 s, the last batch arrived at 3.4 to 4.8 s, and the commit and the client took a second each. Start-up was 40% of all trials' slot time.
+- **The control plane is near its limit.** During the burst, the leader used 0.92 cores and the first site's sub-master 0.86. Planning was the largest part of both, with 14 to 16% of a core.

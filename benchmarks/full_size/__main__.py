@@ -110,6 +110,16 @@ def register_files(admin):
     return f"registration: {time.monotonic() - started_at:.1f} s; {describe_progress(progress)}"
 
 
+def measure_longest_stall(run):
+    """Return the longest wait, before 90%, for views that add the events of an average second. A sample adds fewer."""
+    times, shown_fraction = [0.0], 0.0
+    for seconds, fraction in run.progress:
+        if shown_fraction < 0.9 and fraction - shown_fraction >= min(1.0, 1 / run.seconds):
+            times.append(seconds)
+            shown_fraction = fraction
+    return np.diff(times).max(initial=0)
+
+
 def describe_run(run, limit_seconds):
     times = [seconds for seconds, _ in run.progress] or [run.seconds]
     fraction = run.progress[-1][1] if run.progress else 0
@@ -118,8 +128,10 @@ def describe_run(run, limit_seconds):
         text += f"; limit {limit_seconds:.1f} s, ratio {run.seconds / fraction / limit_seconds:.2f}"
     if run.progress:
         text += f"; {describe_progress(run.progress)}"
-    gap = np.diff([0, *times]).max()
-    return f"{text}; {len(run.progress)} correct views, the first at {times[0]:.1f} s, longest gap {gap:.1f} s"
+    gaps = (
+        f"longest gap {np.diff([0, *times]).max():.1f} s, or {measure_longest_stall(run):.1f} s for a second's events"
+    )
+    return f"{text}; {len(run.progress)} correct views, the first at {times[0]:.1f} s, {gaps}"
 
 
 def time_queries(settings, rates, arguments):

@@ -91,7 +91,9 @@ def main(argv=None):
             outputs = run_query(client, holders_by_name, functools.partial(process_file, analysis=analysis, **settings))
             seconds = time.monotonic() - started_at
             ViewChecker(arguments.events, collection_count).check_outputs(outputs, coverage)
-            print(f"{collection_count} collections, {handler}, {step_size} events: {seconds:.1f} s, correct", flush=True)
+            print(
+                f"{collection_count} collections, {handler}, {step_size} events: {seconds:.1f} s, correct", flush=True
+            )
 
 
 if __name__ == "__main__":

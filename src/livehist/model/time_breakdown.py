@@ -96,7 +96,7 @@ class TimeBreakdown(Struct, frozen=True):
         return "\n\n".join(_format_table(list(rows)) for rows in tables)
 
     def _iter_phase_rows(self) -> Iterator[Sequence[str]]:
-        lost = f", {self.lost_worker_count:,} of them drained or lost" if self.lost_worker_count else ""
+        lost = f", {self.lost_worker_count:,} of them drained, lost or cut off" if self.lost_worker_count else ""
         yield f"Workers: {self.worker_count:,}{lost}", "Half", "90%", "Last"
         for phase in self.phases:
             times = phase.half_seconds, phase.ninety_percent_seconds, phase.last_seconds

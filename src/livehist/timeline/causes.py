@@ -55,7 +55,7 @@ class CauseFinder:
         parts = self._divide_time(worker).items()
         excess_seconds, cause = max((seconds - self._medians.get(cause, 0.0), cause) for cause, seconds in parts)
         if worker.is_lost:
-            return "was drained, lost or restarted", max(0.0, excess_seconds)
+            return "was drained, lost, cut off or restarted", max(0.0, excess_seconds)
         if excess_seconds <= 0:
             return NO_CAUSE, 0.0
         has_long_run = worker.record.longest_run_seconds - self._longest_run_seconds > excess_seconds / 2

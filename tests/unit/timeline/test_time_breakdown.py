@@ -170,7 +170,7 @@ def test_silent_and_restarted_workers_are_lost_and_keep_their_counters(monkeypat
     breakdown = cluster.build_breakdown()
     assert (breakdown.lost_worker_count, breakdown.total_usage.disk_read_bytes) == (2, 2700e6)
     causes = [worker.cause for worker in breakdown.last_workers]
-    assert causes == ["had more events, and other workers left", *2 * ["was drained, lost or restarted"]]
+    assert causes == ["had more events, and other workers left", *2 * ["was drained, lost, cut off or restarted"]]
     assert cluster.machines.measure_recent_usage(time.time()).keys() == {"worker0", "worker2", "worker3"}
 
 
