@@ -19,15 +19,25 @@ query processed all chunks again. A stale result is worse than a slow one, so ev
   inserted. Without the translation, the seeded comparison with full runs fails.
 - **Unshipped names count only if the code can see them.** A bundle lists the client's other files and variables. With
   those in the key, saving a plot beside the script would prevent every reuse.
-- **The index is in the leader's memory.** A new leader rebuilds it from the queries that are not archived. A stored
-  index would need its own format and garbage collection to save one rerun per failover.
+- **Archive volumes list their reuse keys,** in 16 bytes per query. An index in the leader's memory lost the archived
+  queries at a failover. This one needs no collection of its own, since it goes with its volume.
+- **A large sample takes whole chunks.** Sums and seeds depend on a call's range, so no other range can equal a full run.
+  Whole chunks alone would miss the fraction by up to 1.6%, so one chunk is cut, and has a total of its own. The selection
+  does not depend on `reuse`. A sample under 32 chunks keeps its 32 ranges, and is repeated.
+- **A growing friend copies its earlier files** inside each store. A manifest with files of several queries would avoid
+  the copy, but audits, quotas, downloads and the order of rows all rest on one query per file name. Hard links would change
+  the times by which readers recognize a file.
+- **A fileset is not part of the code's key.** Plain metadata belongs to the query's data sets, and the paths travel in a file
+  that the leader compares name by name. An item that names a file, module or variable stays in the pickle, where code shipping sees it.
+- **Unshipped files are seen by an audit hook.** A patch of `open` missed `numpy.loadtxt` and correctionlib. The hook costs
+  0.09 µs per audit event: 164 events in a coffea call of 8.6 ms, and 90,000 at a template's start. The leader cannot
+  see the workers' files, so it recomputes; a cached step compares their stamps. Compiled code raises no event, so the
+  stamps of the absolute paths among the analysis's strings are in both keys.
+
+The first comparison of a reused trial with a full run differed in the last bit of some variances. The cause was not in reuse: a
+histogram that was both in a dict's table and among its entries was rounded twice for a view.
 
 ## Measurements
 
 [Benchmarks](../docs/benchmarks.md#reruns) has the times. Through a `Runner`, an identical rerun of 20,000
 unregistered files takes 4.1 to 5.1 s instead of 13 s, against 0.03 s for a registered data set: each call resolves its file list again.
-
-## Not done
-
-- The chunks of a `sample` are not chunks of the full plan, so the full run cannot reuse them. Sampling whole chunks would allow it.
-- Derived data is never reused, so a friend does not grow with its data set.

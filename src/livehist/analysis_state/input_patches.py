@@ -191,7 +191,14 @@ if sys.version_info[:2] == (3, 13):  # Its `Path.glob` holds the original functi
     _HANDLER_BY_ATTRIBUTE[glob._StringGlobber, "lstat"] = _open_path
 
 
+def _observe_event(event: str, arguments: tuple[Any, ...]) -> None:
+    """Unlike a patch, an audit hook also sees the libraries that hold the original `open`, as numpy does."""
+    if event == "open" and (guard := WithheldInputGuard.current):
+        guard.opened_files.add_path(arguments[0])
+
+
 def install_input_patches() -> None:
+    sys.addaudithook(_observe_event)
     functions = {key: _GuardedFunction(handler, getattr(*key)) for key, handler in _HANDLER_BY_ATTRIBUTE.items()}
     for supported in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):
         supported.update([function for key, function in functions.items() if getattr(*key) in supported])

@@ -19,6 +19,7 @@ from types import FrameType
 from typing import Any, BinaryIO, ClassVar, NoReturn
 
 from livehist.analysis_state.environment import MACHINE_VARIABLE
+from livehist.analysis_state.opened_files import OpenedFiles
 from livehist.analysis_state.withheld_arguments import WithheldArguments
 from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.model.failures import AnalysisRefusedError
@@ -105,6 +106,7 @@ class WithheldInputGuard:
         open_pickle: Callable[[], BinaryIO],
     ) -> None:
         self.directory = directory
+        self.opened_files = OpenedFiles(directory.path, directory.files_directory)
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
         self._imported_modules = environment.imported_modules
         self._open_pickle = open_pickle

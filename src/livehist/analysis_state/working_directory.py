@@ -44,7 +44,7 @@ class WorkingDirectory:
     def __init__(self, path: Path, files_directory: Path, environment: QueryEnvironment) -> None:
         self._package_links = list(_link_entries(str(files_directory), str(path), links_packages=True))
         self.path = path
-        self._files_directory = files_directory
+        self.files_directory = files_directory
         self._roots = [f"{root}/" for item in (path, files_directory) for root in (item, item.resolve())]
         self._environment = environment
         self._output_prefixes: tuple[str, ...] = ()
@@ -61,7 +61,7 @@ class WorkingDirectory:
         """Create the directory `name`, or delete its files. An analysis may create its subdirectories only once."""
         self._output_prefixes = (os.path.join(os.path.normpath(name), ""),)
         directory = self.path / name
-        if directory.resolve() != self.path.resolve() / name or (self._files_directory / name).exists():
+        if directory.resolve() != self.path.resolve() / name or (self.files_directory / name).exists():
             raise AnalysisRefusedError(f"its output_directory={name!r} is also the path of files that were shipped")
         directory.mkdir(parents=True, exist_ok=True)
         for path, _, _ in list(_iter_files(directory)):
@@ -84,7 +84,7 @@ class WorkingDirectory:
 
     def iter_shipped_texts(self) -> Iterator[str]:
         """Yield the content of each shipped file that may be code or configuration."""
-        for path, size, _ in _iter_files(self._files_directory):
+        for path, size, _ in _iter_files(self.files_directory):
             if size <= MAX_TEXT_BYTES and b"\0" not in (content := Path(path).read_bytes()):
                 yield content.decode(errors="replace")
 
@@ -92,7 +92,7 @@ class WorkingDirectory:
     def times_by_inode(self) -> dict[tuple[int, int], tuple[int, int]]:
         """The client's modification and change times of the shipped files, by their device and inode here."""
         times = self._environment.file_times
-        statuses = {name: posix.stat(os.path.join(bytes(self._files_directory), name)) for name in times}
+        statuses = {name: posix.stat(os.path.join(bytes(self.files_directory), name)) for name in times}
         return {(status.st_dev, status.st_ino): times[name] for name, status in statuses.items()}
 
     def expand_package_links(self) -> None:
@@ -127,7 +127,7 @@ class WorkingDirectory:
                 return path if (path := self._find_external_path(missing_path)) and is_named_by_user() else None
             if not prefix or posix.access(client_root + prefix.partition("/")[0], os.F_OK) or not is_named_by_user():
                 return None
-            if posix.access(self._files_directory / prefix, os.F_OK):
+            if posix.access(self.files_directory / prefix, os.F_OK):
                 return prefix[:-1]
         parent = ""
         for name in prefix.split("/")[:-1]:

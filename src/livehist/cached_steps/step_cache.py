@@ -14,6 +14,7 @@ import awkward as ak
 
 from livehist.analysis_state.function_caches import FunctionCaches
 from livehist.analysis_state.global_generators import compute_seed
+from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.cached_steps.array_inputs import ArrayInputs
 from livehist.cached_steps.decorator import intercept_steps
 from livehist.cached_steps.step_keys import CacheComparison, CodeContext, StepHasher, list_user_behaviors
@@ -126,7 +127,14 @@ class StepCache:
         self._query_key = hashlib.sha256(encode([data_files, settings, code.requirements, code.hash_secret])).digest()
         names = {get_module_name(path) for path, _ in code.files if path.endswith(".py")}
         code_digest = hashlib.sha256(encode([code.function_digest, files])).digest()
-        self._context = CodeContext(self._directories, names, code_digest, self._comparison.list_modified_entries)
+        assert WithheldInputGuard.current is not None
+        self._context = CodeContext(
+            self._directories,
+            names,
+            code_digest,
+            self._comparison.list_modified_entries,
+            WithheldInputGuard.current.opened_files,
+        )
 
     def _run_step(
         self,
@@ -159,8 +167,8 @@ class StepCache:
         ).digest()
         random_key = hashlib.sha256(key + initial_state).digest()  # For a call that draws numbers.
         for content in filter(None, map(self._storage.load_entry, (key, random_key))):
-            trace, result_content = pickle.loads(content)
-            if call.inputs.matches_trace(trace):
+            trace, stamps, result_content = pickle.loads(content)
+            if self._context.opened_files.adopt_stamps(stamps) and call.inputs.matches_trace(trace):
                 self._usage.step_hit_count += 1
                 return load_result(result_content, shared_objects)
         with enter_streams():
@@ -190,7 +198,8 @@ class StepCache:
             if has_side_effects():
                 raise ValueError("it modifies an argument or a variable")
             result_content = dump_result(result, shared_objects)
-            if len(content := pickle.dumps((call.inputs.build_trace(), result_content))) > MAX_ENTRY_BYTES:
+            content = pickle.dumps((call.inputs.build_trace(), self._context.opened_files.stamps, result_content))
+            if len(content) > MAX_ENTRY_BYTES:
                 raise ValueError(f"its result for one chunk exceeds {MAX_ENTRY_BYTES >> 20} MiB")
             result = load_result(result_content, shared_objects)
         except MemoryError:

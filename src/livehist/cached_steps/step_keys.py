@@ -6,6 +6,7 @@ import importlib
 import re
 import sys
 from collections.abc import Callable, Collection, Sequence
+from pathlib import PurePath
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
@@ -13,15 +14,17 @@ import awkward as ak
 import cloudpickle
 import xxhash
 
+from livehist.analysis_state.opened_files import OpenedFiles
 from livehist.model.failures import is_analysis_file
 from livehist.shipping.cache_entries import Call, list_cache_entries
+from livehist.shipping.code_key import read_stamp
 from livehist.shipping.local_modules import iter_code_objects, iter_imports
 from livehist.shipping.pickling import CachedFunction, is_importable
 from livehist.shipping.value_digests import list_members
 
 MAX_NESTED_FIELD_COUNT = 200
 _REFLECTING_GLOBALS = frozenset({"eval", "exec", "globals", "__import__", "numexpr"})
-_REFLECTING_NAMES = frozenset({"import_module", "modules", "query", "f_globals", "__subclasses__"})
+_REFLECTING_NAMES = frozenset({"import_module", "modules", "query", "f_globals", "__subclasses__", "getsource"})
 _LOADER_MODULE = re.compile(r"(runpy|pkgutil|pydoc|_frozen_importlib\w*|importlib(?!\.(resources|metadata)))(\.|$)")
 _LOADER_BUILTINS = frozenset({"eval", "exec", "__import__"})
 _HEAP_TYPE_FLAG = 1 << 9
@@ -37,6 +40,7 @@ class CodeContext(NamedTuple):
     shipped_names: Collection[str]
     code_digest: bytes
     list_modified_entries: Callable[[Any], list[tuple[Call, bytes]]]
+    opened_files: OpenedFiles
 
 
 @functools.cache
@@ -96,12 +100,21 @@ class StepHasher(cloudpickle.Pickler):
         return self._writer.hasher.digest()
 
     def persistent_id(self, value: Any) -> bytes | None:
-        """A pickle would otherwise depend on which equal strings are one object."""
+        """A pickle would otherwise depend on which equal strings are one object.
+
+        A path has the stamp of its file, which compiled code may read unnoticed.
+        """
+        if isinstance(value, PurePath):
+            return b"path" + (self.persistent_id(str(value)) or b"")
         if type(value) is not str:
             return None
+        is_data_path = (
+            value.startswith("/") and not value.endswith(".py") and self._context.opened_files.is_unshipped(value)
+        )
+        stamp = read_stamp(value) if is_data_path else b""
         for directory in self._context.directories if "/" in value else ():
             value = value.replace(directory, "\0")
-        return bytes(value.encode(errors="surrogatepass"))
+        return bytes(value.encode(errors="surrogatepass")) + stamp
 
     def reducer_override(self, value: Any) -> Any:
         parts = self._list_parts(value)

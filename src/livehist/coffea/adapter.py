@@ -38,7 +38,7 @@ def _load_fileset_paths() -> dict[str, DatasetPaths]:
 
 
 class FilesetEntry:
-    """The items of a data set's metadata that travel with the code. That of an earlier release also has the paths."""
+    """The items of a data set's metadata that travel with the code. That of an earlier release has name and paths too."""
 
     __livehist_shared__ = True
     _prefix = ""
@@ -55,7 +55,8 @@ class FilesetEntry:
 
     def build_metadata(self, logical_name: str | None) -> dict[str, Any]:
         file_items = {} if logical_name is None else {"filename": self._find_path(logical_name)}
-        return copy.deepcopy(self._metadata) | file_items
+        name_items = {"dataset": vars(self)["name"]} if "name" in vars(self) else {}
+        return copy.deepcopy(self._metadata) | name_items | file_items
 
 
 class _SchemaSettings:

@@ -6,9 +6,11 @@ from typing import Any
 
 from pyroaring import BitMap
 
+from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.errors import OutputError
 from livehist.model.chunks import Chunk
 from livehist.model.queries import Job
+from livehist.model.view import UNSHIPPED_PATHS_KEY
 from livehist.outputs.accumulator import OutputAccumulator
 from livehist.outputs.chunk_moments import build_chunk_moments
 from livehist.outputs.dataset_totals import format_dataset_key
@@ -29,7 +31,10 @@ class RunSum:
         total = {format_dataset_key(chunk.dataset, chunk.is_cut): value} if self._has_dataset_totals else value
         self._outputs.add_user(total, chunk.rank)
         self.coverage.add(chunk.index)
-        if moments := build_chunk_moments(value, chunk, self._datasets):
+        moments = build_chunk_moments(value, chunk, self._datasets)
+        if (guard := WithheldInputGuard.current) and (path := guard.opened_files.find_unshipped_path()):
+            moments[UNSHIPPED_PATHS_KEY] = {ascii(path)}  # The partial that has the outputs must carry it.
+        if moments:
             with suppress(OutputError):  # As in `Partial.merge_contents`.
                 self._moments.add_user(moments, chunk.rank)
 

@@ -24,6 +24,7 @@ MOMENT_SUMS_KEY = "sums"
 MIXED_PATHS_KEY = "mixed_paths"
 UNMEASURED_PATHS_KEY = "unmeasured_paths"
 YIELDS_KEY = "yields"
+UNSHIPPED_PATHS_KEY = "unshipped_paths"
 
 
 class EventRange(NamedTuple):

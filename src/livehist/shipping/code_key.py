@@ -1,7 +1,9 @@
 """The hash of everything in a bundle that can change a result. See journal/result-reuse.md."""
 
 import hashlib
+import posix
 from collections.abc import Mapping
+from stat import S_ISREG
 
 from msgspec.structs import replace
 
@@ -17,10 +19,20 @@ _FILE_WORDS = (
 )
 
 
+def read_stamp(path: str | bytes) -> bytes:
+    """Return no bytes unless `path` is a regular file."""
+    try:
+        status = posix.stat(path)  # An executor patches `os.stat`.
+    except (OSError, ValueError):
+        return b""
+    return b"%d %d %d" % (status.st_size, status.st_mtime_ns, status.st_ctime_ns) if S_ISREG(status.st_mode) else b""
+
+
 def compute_code_key(code: Code, artifacts: Mapping[str, bytes]) -> bytes:
     """A bundle lists the client's unshipped files and variables, so that executors can refuse to look for them.
 
-    Only those count that the code names, or all if it may list or test for some.
+    Only those count that the code names, or all if it may list or test for some. So do the files at the absolute paths
+    that it names, which compiled code may read on a shared file system.
     """
     assert code.environment_digest is not None
     environment = decode(artifacts[code.environment_digest], QueryEnvironment)
@@ -29,9 +41,10 @@ def compute_code_key(code: Code, artifacts: Mapping[str, bytes]) -> bytes:
         artifacts[key] for path, key in code.files if path.endswith(".py") or len(artifacts[key]) <= MAX_TEXT_BYTES
     )
     texts += map(artifacts.__getitem__, code.pickle_digests)
+    stamps = [read_stamp(path) for path in environment.client_paths if not path.endswith(b".py")]
     if sum(map(len, texts)) <= MAX_SEARCHED_BYTES:
         environment = _remove_unused_names(environment, b"\0".join(texts).replace(b"global", b""))
-    return hashlib.sha256(encode((replace(code, environment_digest=None), environment))).digest()
+    return hashlib.sha256(encode((replace(code, environment_digest=None), environment, stamps))).digest()
 
 
 def _remove_unused_names(environment: QueryEnvironment, text: bytes) -> QueryEnvironment:

@@ -1,6 +1,7 @@
 """Reproducible pickles of analyses: equal code and values give equal bytes, in any process."""
 
 import copyreg
+import dis
 import enum
 import functools
 import gc
@@ -15,7 +16,7 @@ import re
 import sys
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
@@ -216,6 +217,17 @@ def list_code_names(code: CodeType) -> list[str]:
     return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
 
 
+def _iter_class_body_names(code: CodeType) -> Iterator[str]:
+    """Yield the globals that the classes in a function read in their bodies. cloudpickle omits those."""
+    for body in (item for item in iter_code_objects(code) if not item.co_flags & inspect.CO_OPTIMIZED):
+        stored_names = {"__name__", "__annotations__"}
+        for instruction in dis.get_instructions(body):
+            if instruction.opname == "STORE_NAME":
+                stored_names.add(instruction.argval)
+            elif instruction.opname == "LOAD_NAME" and instruction.argval not in stored_names:
+                yield instruction.argval
+
+
 def is_plain_member(value: Any) -> bool:
     """Such a member cannot refer to its set."""
     if type(value) is tuple:
@@ -368,6 +380,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             reduction = super().reducer_override(function)
         if reduction is not NotImplemented:
             self.functions.append(function)
+            if names := sorted(function.__globals__.keys() & _iter_class_body_names(function.__code__)):
+                reduction[2][1]["__globals__"] |= {name: function.__globals__[name] for name in names}
             if self._evaluated_names and not EVALUATION_NAMES.isdisjoint(list_code_names(function.__code__)):
                 names = sorted(function.__globals__.keys() & self._evaluated_names)
                 reduction[2][1]["__globals__"] |= {name: function.__globals__[name] for name in names}

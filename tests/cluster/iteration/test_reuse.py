@@ -176,6 +176,22 @@ def test_runner_recomputes_only_the_data_set_that_has_changed(client, root):
     assert run_fileset() == 4000
 
 
+@pytest.mark.parametrize("is_opened", [True, False])
+def test_unshipped_file_causes_no_stale_result(client, tmp_path, is_opened):
+    def open_file(events):
+        return int(np.loadtxt(f"{directory}/factor.txt"))
+
+    def measure_file(events):  # As compiled code does, it gives no audit event.
+        return path.stat().st_size
+
+    directory, path = str(tmp_path), tmp_path / "factor.txt"
+    for text, expected in (("1", 4), ("02", 8)):
+        path.write_text(text)
+        view = client.submit(open_file if is_opened else measure_file, "dy", reuse=True).result()
+        assert view.outputs == expected
+    assert ("factor.txt', which may have changed" in list_notes(client, view)) == is_opened
+
+
 SCRIPT = """
 import os
 import reused_helper

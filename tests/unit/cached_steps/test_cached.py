@@ -237,3 +237,46 @@ def test_function_is_just_called_outside_a_query():
     assert [step(2, factor=3), step(2, factor=3), calls] == [6, 6, [2, 2]]
     with pytest.raises(TypeError, match="takes a Python function"):
         livehist.cached(len)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["np.loadtxt(os.path.join(DIRECTORY, 'factor.txt'))", "load_factor()", "os.stat(PATH).st_size"],
+)
+def test_unshipped_file_is_checked_at_each_hit(run_script, tmp_path, expression):
+    source = f"""
+DIRECTORY = os.getcwd()
+PATH = os.path.abspath("factor.txt")
+
+@functools.cache
+def load_factor():
+    return int(open(DIRECTORY + "/factor.txt").read())
+
+@livehist.cached
+def step():
+    return int({expression})
+
+def process(events):
+    {"load_factor()" * ("load_factor" in expression)}
+    return step()
+"""
+    (tmp_path / "factor.txt").write_text("1")
+    assert [run_script(source) for _ in range(2)] == [(1, "miss"), (1, "hit")]
+    (tmp_path / "factor.txt").write_text("02")
+    assert run_script(source) == (2, "miss")
+
+
+@pytest.mark.parametrize("expression", ["open(__file__).read()", "inspect.getsource(read_comment)"])
+def test_step_that_reads_source_text_notices_a_comment(run_script, tmp_path, expression):
+    source = "from step_helpers import read_comment\nstep = livehist.cached(read_comment)\nprocess = lambda _: step()"
+    for number, outcome in [(1, "miss"), (1, "hit"), (22, "miss")]:
+        helper = f"import inspect\ndef read_comment():\n    return int({expression}.split()[-1])  # {number}\n"
+        (tmp_path / "step_helpers.py").write_text(helper)
+        assert run_script(source) == (number, outcome)
+
+
+def test_global_in_a_class_body_is_shipped_and_in_the_key(run_script):
+    source = (
+        "K = {}\n@livehist.cached\ndef step():\n    class A:\n        K = K\n    return A.K\nprocess = lambda _: step()"
+    )
+    assert [run_script(source.format(number)) for number in (1, 2)] == [(1, "miss"), (2, "miss")]

@@ -28,6 +28,7 @@ from livehist.model.client_messages import (
     VerifyDataset,
     ViewHeader,
 )
+from livehist.model.descriptions import pack_descriptions
 from livehist.model.files import DatasetInfo
 from livehist.model.message import Done
 from livehist.model.queries import QueryInfo, QueryOptions
@@ -130,11 +131,14 @@ def test_older_view_from_a_stale_master_is_discarded(masters, client):
     def build_info(sequence):
         return QueryInfo("id", "user", "name", [], QueryOptions(), 0, 0, 0, sequence=sequence)
 
-    views = [ViewHeader(build_info(sequence), description=[sequence]) for sequence in (4, 7, 6, 7)]
+    views = [
+        ViewHeader(build_info(sequence), description=pack_descriptions([{"path": [sequence]}]))
+        for sequence in (4, 7, 6, 7)
+    ]
     answers = iter([Queries([build_info(5)]), *views])
     masters.answer = lambda message: next(answers)
     query = client.get_query("id")
-    assert [query.describe_outputs(), query.describe_outputs()] == [[7], [7]]
+    assert [query.describe_outputs(), query.describe_outputs()] == [[{"path": [7]}]] * 2
 
 
 def test_only_a_request_that_was_sent_once_gets_a_new_sequence(masters, client):

@@ -17,7 +17,7 @@ from livehist.master.queries.total import Total
 from livehist.master.reuse.friends import FriendCopier
 from livehist.master.reuse.keys import get_reuse_key
 from livehist.master.reuse.matching import ChunkMatcher, ChunkMismatchError
-from livehist.master.reuse.translation import Extract, translate_totals
+from livehist.master.reuse.translation import Extract, find_unshipped_path, translate_totals
 from livehist.model.chunks import ChunkPlan
 from livehist.model.codec import decode, encode
 from livehist.model.derived import PartsByTarget, list_part_files, merge_parts
@@ -176,6 +176,8 @@ class ResultReuse:
                 raise LivehistError(f"query {source.id} has been resumed or cancelled meanwhile")
             total = await source.load_total()
         self._retain_result(source)
+        if path := await source.results.read(source.id, find_unshipped_path, total.handle):
+            raise LivehistError(f"the analysis opens {path:.200}, which may have changed; ship it with files=")
         return total
 
     async def _copy_friends(self, query: StoredQuery, candidate: _Candidate, total: Total) -> PartsByTarget:

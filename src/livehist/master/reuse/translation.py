@@ -7,7 +7,7 @@ from pyroaring import BitMap
 from livehist.master.reuse.matching import ChunkMap
 from livehist.model.client_messages import OutputSelection
 from livehist.model.derived import PartsByTarget
-from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY, YIELDS_KEY
+from livehist.model.view import MIXED_PATHS_KEY, UNMEASURED_PATHS_KEY, UNSHIPPED_PATHS_KEY, YIELDS_KEY
 from livehist.outputs.dataset_totals import index_totals, wrap_total
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.nodes.ranks import map_ranks
@@ -35,6 +35,12 @@ def _translate_outputs(outputs: Outputs, chunk_map: ChunkMap | None) -> Outputs:
     if outputs.root is None or chunk_map is None or not chunk_map.ranks.offsets.any():
         return outputs
     return Outputs(map_ranks(outputs.root, chunk_map.ranks))
+
+
+def find_unshipped_path(total: Partial) -> str | None:
+    """Return a file outside the key that the analysis has opened."""
+    moments = total.moments.select([OutputSelection((UNSHIPPED_PATHS_KEY,))]).to_user()
+    return min(moments.get(UNSHIPPED_PATHS_KEY, ()), default=None)
 
 
 def translate_totals(
