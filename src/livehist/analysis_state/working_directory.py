@@ -160,7 +160,9 @@ class WorkingDirectory:
         path = Path(os.path.abspath(text := os.fsdecode(missing_path)))
         absent = next((item for item in (*reversed(path.parents), path) if not posix.access(item, os.F_OK)), path)
         leaves_working_directory = text.startswith("../") or self.is_private_ancestor(absent.parent)
-        is_client_path = bytes(absent) in self._environment.client_paths or self._is_in_client_home(path)
+        # An executor may have its own /tmp.
+        is_listed = bytes(absent) in self._environment.client_paths and not absent.is_relative_to("/tmp")
+        is_client_path = is_listed or self._is_in_client_home(path)
         return text if leaves_working_directory or is_client_path else None
 
     def _is_in_client_home(self, missing_path: Path) -> bool:

@@ -38,7 +38,7 @@ def _load_fileset_paths() -> dict[str, DatasetPaths]:
 
 
 class FilesetEntry:
-    """The items of a data set's metadata that travel with the code. That of an earlier release has name and paths too."""
+    """The items of a data set's metadata that travel with the code. An earlier release's has name and paths too."""
 
     __livehist_shared__ = True
     _prefix = ""

@@ -24,7 +24,7 @@ MAX_ENVIRONMENT_BYTES = 1 << 20
 MAX_LISTED_DIRECTORY_COUNT = 16
 MAX_LISTED_ENTRY_COUNT = 200
 MAX_TEXT_BYTES = 256 << 10  # Of a shipped file that may be code or configuration.
-_PRIVATE_DIRECTORIES = frozenset({b"dev", b"proc", b"run", b"sys", b"tmp"})  # Each executor has its own.
+_PRIVATE_DIRECTORIES = frozenset({b"dev", b"proc", b"run", b"sys"})  # Each executor has its own.
 _ACCOUNT_NAME_VARIABLES = ("LOGNAME", "USER")
 _MAX_HOME_DEPTH = 4
 
