@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.subchunks import PLAN_INDEX_MASK, get_depth, get_shares
+from livehist.model.subchunks import PLAN_INDEX_MASK, get_depth, get_shares, to_bitmap
 from livehist.scheduling import constants
 
 MAX_EXAMINED_CHUNKS = 4096  # Chunk indexes are in shuffled order, so this many represent any larger set.
@@ -26,6 +26,7 @@ class ChunkTable:
 
     def __init__(self) -> None:
         self._weights, self._sizes = np.zeros(0, np.float32), np.zeros(0, np.float32)
+        self._has_factors = False
         self.mean_weight = 0.0  # Known only to the leader.
         self._affinity_keys = np.zeros(0, np.uint32)
 
@@ -37,6 +38,7 @@ class ChunkTable:
         self._weights.flags.writeable = False
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
+        self._has_factors |= bool(cost_factors)
         self._set_rows(
             np.array([chunk.index & PLAN_INDEX_MASK for chunk in chunks], np.int64),
             [(chunk.stop - chunk.start) << get_depth(chunk.index) for chunk in chunks],
@@ -55,6 +57,13 @@ class ChunkTable:
 
     def sum_sizes(self, chunks: BitMap) -> float:
         return _sum_values(self._sizes, chunks) if chunks else 0.0
+
+    def select_costly(self, chunks: BitMap, min_factor: float) -> BitMap:
+        """Return those of the first `chunks` whose cost factor exceeds `min_factor`."""
+        if not (self._has_factors and chunks):
+            return BitMap()
+        indexes = _take_sample(chunks)
+        return to_bitmap(indexes[self.get_weights(indexes) > min_factor * self.get_sizes(indexes)])
 
     def sort_by_weight(self, chunks: BitMap, min_weight: float = 0.0) -> NDArray[np.uint32]:
         """Return the first `chunks` by descending weight. Those below `min_weight` follow in index order."""

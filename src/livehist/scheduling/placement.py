@@ -210,6 +210,12 @@ class Placement:
                 yield target, source.planned & get_chunks(target)
         if earliest is not source and (source.is_impaired or (self._is_cpu_bound and earliest.contention < 1)):
             yield earliest, source.planned
+        elif (
+            earliest is not source and earliest.contention < 1
+        ):  # Costly chunks are CPU-bound, even if their job is not.
+            min_factor = constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight / self._seconds_per_weight
+            if costly := self._job.table.select_costly(source.planned, min_factor):
+                yield earliest, costly
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""

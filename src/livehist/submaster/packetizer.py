@@ -139,7 +139,8 @@ class Packetizer(OutputCollector):
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
             job.factor_deadline = now + constants.PACKET_SECONDS
         job.estimator.add_sample(worker.name, worker.slot_count, events)
-        job.apply_cost_factors(worker.name, events.cost_factors)
+        if job.apply_cost_factors(worker.name, events.cost_factors):
+            self._planner.request_plan(job, now)
         if events.startup_error:
             self._record_startup_error(job, worker, events.startup_error, now)
         elif events.usage.chunk_count:

@@ -114,12 +114,13 @@ class SiteJob(PlannedJob):
         self.ledger.add_chunks(indexes)
         return indexes_by_root
 
-    def apply_cost_factors(self, worker: str, cost_factors: Mapping[str, float]) -> None:
-        """Give the subchunks at `worker` the costs that it has measured for their files."""
+    def apply_cost_factors(self, worker: str, cost_factors: Mapping[str, float]) -> bool:
+        """Give the subchunks at `worker` the costs that it has measured for their files. Return whether any has one."""
         subchunks = self.list_chunks(list(select_subchunks(self.compute_unfinished(worker)))) if cost_factors else []
         if subchunks := [chunk for chunk in subchunks if chunk.file.name in cost_factors]:
             self.cost_factors |= {chunk.file.name: cost_factors[chunk.file.name] for chunk in subchunks}
             self.table.add_chunks(subchunks, cost_factors)
+        return bool(subchunks)
 
     def forget_chunks(self, indexes: BitMap) -> None:
         for chunks in (self.unplaced, self.cross_site, self.contested, self.returning, self.reserved):
