@@ -26,7 +26,7 @@ MAX_LINK_COUNT = 2  # Of the sites from which one reads. Most of a job's surplus
 ROUND_TRIPS_PER_GRANT = 1.5
 SHARE_INTERVAL_SECONDS = 0.25
 MAX_SHARES_PER_SECOND = 500  # Bounds the leader's CPU time, like the next.
-MAX_TURNS_PER_SECOND = 150  # Of all confined jobs. Each turn ends with a view.
+MAX_TURNS_PER_SECOND = 170  # Of all confined jobs. Each turn ends with a view.
 MIN_TURN_SECONDS = 4.0
 FIRST_TURN_CHUNKS = 8  # They show the job's cost.
 

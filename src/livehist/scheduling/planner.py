@@ -17,6 +17,7 @@ from livehist.scheduling.replicas import ReplicaBalancer
 
 # Pulls wait while jobs are planned. The unit is the time to examine one child, about 20 microseconds.
 BUDGET_PER_TICK = 200
+MAX_DEBT_TICKS = 10
 COST_PER_PLAN = 6
 COST_PER_STEP = 3
 CHUNKS_PER_COST = 500
@@ -93,7 +94,8 @@ class Planner(Generic[J]):
             for job, due_at in self._due_times.items()
             if due_at <= now and (allows_optional or job in self._requested_jobs or job.is_short)
         }
-        self._budget = min(0, self._budget) + BUDGET_PER_TICK
+        # The first plans of a burst of jobs must not leave the others without any for long.
+        self._budget = min(0, max(self._budget, -MAX_DEBT_TICKS * BUDGET_PER_TICK)) + BUDGET_PER_TICK
         for job in sorted(urgencies, key=urgencies.__getitem__, reverse=True):
             if self._budget <= 0:
                 break

@@ -25,7 +25,7 @@ from livehist.submaster.rounds import MAX_DIRECT_COUNT, Round
 
 HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
-TURN_REPORT_SECONDS = 3.5  # Between the reports of mere progress of a job that has a turn.
+TURN_REPORT_SECONDS = 5.0  # Between the reports of mere progress of a job that has a turn.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
 LOG_ERROR_SECONDS = 2.0
@@ -76,6 +76,7 @@ class SubmasterMachine:
         self._heartbeat_at = -math.inf
         self._unreported_job_ids: dict[str, None] = {}  # Those that the next report covers.
         self._reported_queue_lengths: dict[str, int] = {}  # By job ID, the least recently reported first.
+        self._ended_turns: list[str] = []  # The IDs of the jobs whose batches are sealed with the next heartbeat.
         self._turn_report_times: dict[str, float] = {}  # By job ID, ascending. These jobs are not among the former.
 
     def recover_batch(self, name: str, summary: PartialSummary) -> None:
@@ -91,10 +92,10 @@ class SubmasterMachine:
             # If two sites finish a chunk, the later one loses all that it has merged with it. So claim it at once.
             is_contested = events.usage.chunk_count and job.has_contested_claim(report.name)
             self._track_job(job.spec.id, job.unfinished_count, now)
-            if job.has_turn:  # Its first sample tells the leader its priority, which concerns only a short job.
-                has_halved = not job.unfinished_count or (
-                    job.is_short and job.estimator.has_samples and job.priority_factor > 0.5
-                )
+            if job.has_turn:  # A job that proves to be short must reach the other sites at once.
+                has_halved = job.is_short and job.estimator.has_samples
+                if not job.unfinished_count:
+                    self._report_job(job.spec.id, is_urgent=False)
             if is_contested or events.failures or has_halved:
                 self._report_job(job.spec.id)
         for job_id, content in report.partials.items():
@@ -203,6 +204,9 @@ class SubmasterMachine:
             self._heartbeat_at, self._is_report_due = now + HEARTBEAT_SECONDS, True
             for job_id in itertools.islice(self._reported_queue_lengths, JOBS_PER_HEARTBEAT):
                 self._report_job(job_id)
+            for job_id in filter(self._outboxes.__contains__, self._ended_turns):
+                self._get_outbox(job_id).buffer.request_flush()
+            self._ended_turns.clear()
             for job_id, _ in itertools.takewhile(lambda item: item[1] <= now, self._turn_report_times.items()):
                 self._report_job(job_id)
 
@@ -210,7 +214,10 @@ class SubmasterMachine:
         self._commands += self.packetizer.take_commands(now)
         for job_id, reason in self.packetizer.take_batch_reasons().items():
             self._get_outbox(job_id).reason = reason
-            self._get_outbox(job_id).buffer.request_flush()
+            if reason is FlushReason.FINAL and (job := self.packetizer.jobs.get(job_id)) and job.has_turn:
+                self._ended_turns.append(job_id)
+            else:
+                self._get_outbox(job_id).buffer.request_flush()
         for job_id in filter(self._outboxes.__contains__, self._changed_job_ids):
             self._advance_outbox(job_id, self._outboxes[job_id], now)
         commands, self._commands, self._changed_job_ids = self._commands, [], {}
