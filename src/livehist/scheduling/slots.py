@@ -13,6 +13,9 @@ from livehist.model.job_directives import Assignment
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_queue import ChunkQueue, Packet, Run
 
+PREFETCHED_CHUNKS_PER_SLOT = 2
+CROSS_SITE_PREFETCH_SECONDS = 0.75
+MAX_CROSS_SITE_PREFETCH_COUNT = 6  # Further chunks per slot.
 PREEMPTION_CHECK_SECONDS_PER_SLOT = 2e-4  # The interval between scans of all runs, unless a packet has arrived.
 
 
@@ -239,7 +242,11 @@ class SlotScheduler:
         """Prefetch the chunks with which the next runs begin. A run prefetches its later chunks itself."""
         if (packet.assignment.servers or queue.waits_for_reads) and packet.chunks and packet.is_ready:
             packet.is_ready = False
-            chunks = list(itertools.islice(packet.chunks, 2 * self._slot_count))
+            count = PREFETCHED_CHUNKS_PER_SLOT
+            if packet.assignment.is_cross_site:  # A read takes several round trips, which may exceed a chunk's time.
+                chunk_seconds = packet.compute_cost(packet.chunks[0]) * queue.estimator.estimate.seconds_per_weight
+                count += min(int(CROSS_SITE_PREFETCH_SECONDS / chunk_seconds), MAX_CROSS_SITE_PREFETCH_COUNT)
+            chunks = list(itertools.islice(packet.chunks, count * self._slot_count))
             self._commands.append(PrefetchChunks(queue, packet, chunks))
 
     def _remove_if_empty(self, queue: ChunkQueue) -> None:
