@@ -30,10 +30,11 @@ class JobEvents(Struct, array_like=True):
     """What happened to a job before report `sequence`. It is repeated until a directive acknowledges that report.
 
     `weight` and `service_seconds`, their slot time without any waiting, are those of the finished chunks.
+    `extra_weight` is what their known cost factors add, as far as their time bears them out.
     `active_seconds` is all slot time, that of unfinished runs included. `slowest_file` is (seconds of a chunk, name).
     `cost_factors` has, by file name, the multiple of its estimate that a costly chunk took.
     `has_lost_attempt` says that a worker was lost which had not failed to start the job, and held a chunk of it.
-    A sub-master adds `progress_by_worker`: each worker's part of `weight`, and of `active_seconds` without start-up.
+    A sub-master adds `progress_by_worker`: each worker's part of the weights, and of `active_seconds` less start-up.
     """
 
     job_id: str
@@ -53,6 +54,7 @@ class JobEvents(Struct, array_like=True):
     has_lost_attempt: bool = False
     profile: Profile | None = None
     progress_by_worker: dict[str, tuple[int, float]] = {}
+    extra_weight: int = 0
 
     def add_waiting(self, reason: WaitReason, seconds: float) -> None:
         if seconds > 0:
@@ -63,6 +65,7 @@ class JobEvents(Struct, array_like=True):
         self.usage.add(other.usage)
         self.startup_error = other.startup_error or (None if other.usage.chunk_count else self.startup_error)
         self.weight += other.weight
+        self.extra_weight += other.extra_weight
         self.has_lost_attempt |= other.has_lost_attempt
         self.service_seconds += other.service_seconds
         for reason, seconds in other.waiting_seconds.items():

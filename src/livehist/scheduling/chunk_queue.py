@@ -212,6 +212,8 @@ class ChunkQueue:
         expected_seconds = compute_weight([divided]) * self.estimator.reference.seconds_per_weight
         if self.estimator.reference.is_measured and is_slow(division.predicted_seconds, expected_seconds):
             events.cost_factors = {divided.file.name: division.predicted_seconds / expected_seconds}
+            if all(chunk.file.name != divided.file.name for chunk in run.packet.chunks):  # See `_queued_cost`.
+                run.packet.assignment.cost_factors.update(events.cost_factors)
         subchunks, working = divided.list_subchunks(division.depth), self.compute_working_chunks()
         run.set_chunks([chunk for chunk in run.chunks if chunk is not divided] + subchunks)
         self.return_chunks(run, BitMap(chunk.index for chunk in subchunks) - working)
@@ -241,6 +243,11 @@ class ChunkQueue:
             (compute_weight([item]) * events.cost_factors.get(item.file.name, 1), item.file.name) for item in chunks
         ]
         max_cost, name = max(costs)
+        # Costly chunks run first. Without their factors, they would make their worker and site seem slow.
+        if factors := run.packet.assignment.cost_factors:
+            max_weight = sum(compute_weight([item]) * factors.get(item.file.name, 1) for item in chunks)
+            weight = min(max_weight, events.service_seconds / reference.seconds_per_weight)
+            events.extra_weight = max(0, round(weight) - events.weight)
         events.slowest_file = events.service_seconds * max_cost / sum(cost for cost, _ in costs), name
         self.waits_for_reads = idle_seconds > constants.BALANCE_TOLERANCE * usage.slot_seconds
         self.estimator.add_sample("", 1, events)

@@ -82,16 +82,16 @@ class Estimator:
             return
         usage = events.usage
         self._cross_site_waits.extend(events.cross_site_waits)
-        seconds = max(events.service_seconds, 1e-5)
+        seconds, weight = max(events.service_seconds, 1e-5), events.weight + events.extra_weight
         if child in self._samples_by_child:
             previous = self._samples_by_child[child][1]
         else:  # One sample shows that a child is slow only if it spent the time waiting.
-            previous = (seconds - usage.cpu_seconds) / events.weight
+            previous = (seconds - usage.cpu_seconds) / weight
             self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
-        self._samples.append(seconds / events.weight)
+        self._samples.append(seconds / weight)
         # Waiting for a core makes a child slow only if it dominates, as when another program occupies its cores.
         elapsed_seconds = seconds + events.waiting_seconds.get(WaitReason.CONTENTION, 0.0)
-        self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / events.weight)
+        self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / weight)
         self._weight += events.weight
         self._service_seconds += seconds
         self._transfer_seconds += usage.read_bytes * constants.TRANSFER_SECONDS_PER_BYTE

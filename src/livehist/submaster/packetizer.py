@@ -133,7 +133,8 @@ class Packetizer(OutputCollector):
     def _apply_events(self, job: SiteJob, worker: Child, events: JobEvents, now: float) -> None:
         events.add_waiting(WaitReason.WITHHELD, job.withheld_seconds)
         job.withheld_seconds = 0.0
-        events.progress_by_worker = {worker.name: (events.weight, events.active_seconds - events.usage.startup_seconds)}
+        weight = events.weight + events.extra_weight
+        events.progress_by_worker = {worker.name: (weight, events.active_seconds - events.usage.startup_seconds)}
         if events.weight and not job.estimator.has_samples:
             expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
