@@ -51,6 +51,7 @@ class Run:
     started_at: float
     earlier_seconds: float = 0.0  # Its slot time before the last suspension.
     cpu_seconds: float = 0.0
+    measured_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` was last measured.
     progress_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` last grew.
     selected_at: float = 0.0
     rival_priority: float = 0.0
@@ -77,10 +78,16 @@ class Run:
         is_idle = self.is_suspended or self.active_seconds - self.progress_seconds > constants.GRACE_SECONDS
         return is_idle and not self.packet.assignment.servers
 
+    @property
+    def is_starved(self) -> bool:
+        """Whether it is late, and has had under half of a core, although it waits for no other node."""
+        is_slow = self.measured_seconds > constants.RUN_SECONDS and 2 * self.cpu_seconds < self.measured_seconds
+        return is_slow and not (self.is_suspended or self.is_stalled)
+
     def record_cpu_seconds(self, cpu_seconds: float) -> None:
         if cpu_seconds > self.cpu_seconds:
             self.progress_seconds = self.active_seconds
-        self.cpu_seconds = cpu_seconds
+        self.cpu_seconds, self.measured_seconds = cpu_seconds, self.active_seconds
 
     def estimate_seconds(self) -> float:
         return self.cost * self.queue.estimator.estimate.seconds_per_weight

@@ -138,6 +138,18 @@ class SlotScheduler:
     def list_late_runs(self) -> list[Run]:
         return [run for queue in self._queues for run in queue.list_late_runs()]
 
+    def find_starved_queue(self) -> ChunkQueue | None:
+        """Return the shortest job with a starved run, if short jobs have such runs in half of the slots."""
+        queues = [queue for queue in self._queues if queue.priority > constants.SHORT_JOB_PRIORITY]
+        starved = [queue for queue in queues for run in queue.runs if run.is_starved]
+        return (
+            max(starved, key=lambda queue: queue.priority) if 2 * len(starved) >= self._slot_count and starved else None
+        )
+
+    def get_priority(self, job_id: str) -> float:
+        """Return 0 for a job without unfinished chunks here."""
+        return next((queue.priority for queue in self._queues if queue.spec.id == job_id), 0.0)
+
     def tick(self, now: float) -> None:
         """Truncate each late run, so that its finished chunks are reported and its unstarted ones can move."""
         for run in (run for queue in self._queues for run in queue.runs if len(run.chunks) > 1):

@@ -20,6 +20,7 @@ from livehist.environment.profile import describe_mismatch, encode_profile
 from livehist.errors import AuthenticationError, LivehistError
 from livehist.file_service.derived_service import FileServer
 from livehist.file_service.index_mirror import IndexMirror
+from livehist.model.catalog_messages import ReadBlocks, ReadIndex, ReadRanges
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import is_derived_root
@@ -47,6 +48,7 @@ from livehist.worker.executors.interface import Executors, FetchArtifacts, RunFo
 from livehist.worker.held_outputs import FetchPartial
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_server import OutputRequest, OutputServer
+from livehist.worker.serving_gate import ServingGate
 
 TICK_SECONDS = 0.1
 PREFETCH_TIMEOUT_SECONDS = 1.0  # The chunks then start, so that a stalled read becomes overdue.
@@ -101,6 +103,7 @@ class WorkerServer:
         self._is_disk_hung = is_disk_hung
         self._network = network
         self._file_service = file_service
+        self._serving_gate = ServingGate(self._machine.slots)
         self._executors = create_executors(
             ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES).get_artifacts
         )
@@ -181,6 +184,8 @@ class WorkerServer:
                 self._shard_request_count, self._shard_served_at = self._shard_request_count - 1, get_time()
         if isinstance(request.message, DrainNode):
             return Reply(DrainProgress(self._machine.drain_chunks()))
+        if isinstance(request.message, ReadRanges | ReadBlocks | ReadIndex):
+            await self._serving_gate.wait_for_turn(request.message.requester.scope)
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:
@@ -194,6 +199,7 @@ class WorkerServer:
         for run in self._machine.slots.list_late_runs():
             if run.active_seconds > TICK_SECONDS:
                 run.record_cpu_seconds(self._executors.measure_cpu_seconds(run.id))
+        self._serving_gate.update_state(now)
         self._machine.set_disk_hung(self._is_disk_hung())
         self._machine.tick(now, is_stalled=now - self._ticked_at > MAX_TICK_GAP_SECONDS)
         self._ticked_at = now

@@ -6,7 +6,9 @@ from pyroaring import BitMap
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
+from livehist.model.queries import Usage
 from livehist.model.subchunks import ChunkDivision
+from livehist.outputs.partial import Partial
 from livehist.scheduling.chunk_queue import ChunkQueue
 from livehist.submaster.site_job import SiteJob
 from tests.unit.scheduling_fakes import CHUNK_WEIGHT, build_estimate, build_job
@@ -48,3 +50,21 @@ def test_claimed_chunk_is_not_divided():
     ledger.reconcile("worker", JobReport(working=SUBCHUNKS), 0)
     assert ledger.compute_revoked(ledger.holders["worker"]) == SUBCHUNKS
     assert not ledger.accept_delivery("worker", SUBCHUNKS)
+
+
+@pytest.mark.parametrize(("seconds", "expected_factor"), [(0.3, 30), (0.01, 1), (3.0, 30)])
+def test_run_of_a_file_that_was_costly_counts_its_factor_as_far_as_its_time_confirms_it(seconds, expected_factor):
+    queue, events = ChunkQueue(JOB), JobEvents(JOB.id, usage=Usage(1, slot_seconds=seconds, cpu_seconds=seconds))
+    queue.estimator.set_prior(build_estimate(0.01))
+    queue.add_packet(Assignment(PLAN.chunks[:1], cost_factors={PLAN.chunks[0].file.name: 30.0}))
+    queue.record_result(queue.cut_run(1, 1, 0.0), Partial(BitMap([0])), events)
+    assert queue.estimator.estimate.seconds_per_weight * CHUNK_WEIGHT == pytest.approx(seconds / expected_factor)
+
+
+def test_cost_factor_does_not_change_the_size_of_a_transfer():
+    (job := SiteJob(JOB)).add_grant(Assignment(PLAN.chunks, cost_factors={PLAN.chunks[0].file.name: 30.0}))
+    assert (job.table.sum_weights(PLAN.all_chunks), job.table.sum_sizes(PLAN.all_chunks)) == (
+        31 * CHUNK_WEIGHT,
+        2 * CHUNK_WEIGHT,
+    )
+    assert job.table.select_costly(PLAN.all_chunks, min_factor=3.0) == BitMap([0])

@@ -260,3 +260,13 @@ def test_concentrated_grants_of_shared_files_fill_whole_packets_at_different_wor
     assert sorted((name, len(item.held)) for items in holders for name, item in items.items()) == [
         (worker.uplink.name, 8) for worker in workers
     ]
+
+
+@pytest.mark.parametrize(("chunk_count", "expected_count"), [(1, 7), (2, 3), (4, 1), (5, 0)])
+def test_workers_learn_how_many_idle_slots_each_chunk_could_use(chunk_count, expected_count):
+    machine, workers = start_site("abcdefgh")
+    spec, plan = build_job("abcde"[:chunk_count])
+    machine.tick(0.0)
+    grant_chunks(machine, workers, spec, plan.chunks, now=0.0)
+    job_directive = workers[0].send_report(JobReport(workers[0].assigned.copy()), now=0.01)
+    assert job_directive.idle_slots_per_chunk == expected_count
