@@ -10,7 +10,7 @@ import gc
 import hashlib
 import multiprocessing
 import time
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 import hist
@@ -62,6 +62,7 @@ class FleetSettings:
     chunk_seconds: float
     file_counts: dict[str, int] = field(default_factory=dict)
     large_result_datasets: tuple[str, ...] = ()
+    chunk_seconds_by_dataset: dict[str, float] = field(default_factory=dict)  # Overrides `chunk_seconds`.
 
     def list_file_indexes(self, dataset):
         return range(self.file_counts.get(dataset, self.files_per_dataset))
@@ -129,14 +130,16 @@ class SyntheticFileService:
 class SleepingExecutors(TimedExecutors):
     def __init__(self, settings, samples):
         super().__init__()
-        self._chunk_seconds = settings.chunk_seconds
+        self._chunk_seconds = defaultdict(lambda: settings.chunk_seconds, settings.chunk_seconds_by_dataset)
         self._large_result_datasets = settings.large_result_datasets
         self._samples = samples
 
     async def compute_result(self, job, run, servers):
         self._samples.packet_start_times.append(time.monotonic())
         while chunk := await self.start_next_chunk(run):
-            await run.spend_seconds(self._chunk_seconds * (0.5 + chunk.file.fingerprint[-1] / 255), cpu_fraction=1.0)
+            await run.spend_seconds(
+                self._chunk_seconds[chunk.dataset] * (0.5 + chunk.file.fingerprint[-1] / 255), cpu_fraction=1.0
+            )
         if not (chunks := run.chunks[: run.started_count]):
             return RunResult()
         checksum = sum(compute_checksum(chunk.file.name) for chunk in chunks)

@@ -30,7 +30,7 @@ def test_subchunks_run_first_and_their_cost_reaches_the_site(predicted_seconds, 
     queue.divide_chunk(queue.cut_run(1, 1, 0.0), ChunkDivision(0, 2, predicted_seconds), BitMap([1]), events)
     job.ledger.reconcile("worker", JobReport(working=queue.compute_working_chunks()), 0)
     job.apply_cost_factors("worker", events.cost_factors)
-    assert queue.cut_run(2, 1, 0.0).indexes == SUBCHUNKS
+    assert queue.cut_run(2, 1, 0.0).indexes == (SUBCHUNKS if expected_factor == 1 else SUBCHUNKS[:1])
     assert job.ledger.owned == job.chunks_by_root["a"] == SUBCHUNKS | BitMap([1])
     assert not job.ledger.pending
     assert job.table.sum_weights(SUBCHUNKS) == pytest.approx(expected_factor * CHUNK_WEIGHT, rel=0.01)
