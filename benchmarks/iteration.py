@@ -13,8 +13,10 @@ import awkward as ak
 import hist
 import numpy as np
 import uproot
+from coffea.nanoevents import BaseSchema
 
 import livehist
+from livehist.coffea import Runner
 from livehist.executor.profiler import Profiler
 from livehist.testing.generator import write_file
 
@@ -80,6 +82,19 @@ def time_reuse(client, root: Path, file_count: int) -> None:
         assert np.array_equal(run_query(client, "5% more files, no reuse", analysis, "small").view(), grown.view())
 
 
+def time_runner(client, root: Path, file_count: int) -> None:
+    """The files of `time_reuse`, unregistered, as a fileset of 20 data sets."""
+    paths = [str(root / f"small/{index:06d}.root") for index in range(file_count)]
+    fileset = {f"sample{index}": {"files": paths[index::20], "metadata": {"xsec": index}} for index in range(20)}
+    runner, processor = Runner(client, BaseSchema, reuse=True), functools.partial(fill_small_histogram, 0)
+    outputs = []
+    for label in ["first run"] + ["identical rerun"] * REPETITION_COUNT:
+        started_at = time.perf_counter()
+        outputs.append(runner(fileset, processor, treename="Events"))
+        print(f"{'Runner: ' + label:32} {time.perf_counter() - started_at:7.3f} s", flush=True)
+    assert all(item == outputs[0] for item in outputs)
+
+
 def time_cached_step(client, root: Path) -> None:
     for index in range(STEP_FILE_COUNT):
         if not (path := root / f"jets/{index}.root").exists():
@@ -126,6 +141,7 @@ def main() -> None:
     with livehist.LocalCluster({"site": arguments.directory}, workers_per_site=arguments.workers) as cluster:
         if arguments.file_count:
             time_reuse(cluster.connect(), arguments.directory, arguments.file_count)
+            time_runner(cluster.connect(), arguments.directory, arguments.file_count)
         time_cached_step(cluster.connect(), arguments.directory)
 
 

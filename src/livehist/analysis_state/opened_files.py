@@ -48,7 +48,9 @@ class OpenedFiles:
         self.stamps: dict[str, bytes] = {}
         self._files_directory = files_directory
         self._shipped_prefixes = _list_prefixes(work_directory, files_directory)
-        self._ignored_prefixes = _SYSTEM_PREFIXES + _list_prefixes(work_directory.parent, files_directory.parent)
+        self._ignored_prefixes = _SYSTEM_PREFIXES + _list_prefixes(
+            work_directory.parent, files_directory.parent, Path(__file__).parents[1], Path(sys.prefix, "share")
+        )
 
     def find_unshipped_path(self) -> str | None:
         return next(filter(os.path.isabs, self.stamps), None)
