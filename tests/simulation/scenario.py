@@ -50,6 +50,7 @@ ROUND_EPISODES = ("isolate_worker_from_peers", "isolate_all_workers_from_peers")
 ROUND_LIMITS = {
     "livehist.submaster.rounds.MAX_DIRECT_BYTES": 30_000_000,
     "livehist.submaster.rounds.MAX_DIRECT_COUNT": 1,
+    "livehist.submaster.rounds.MAX_URGENT_DIRECT_COUNT": 1,
     "livehist.submaster.rounds.GROUP_SIZE": 3,
     "livehist.master.epochs.MAX_SHORT_JOB_CHUNKS": 4,
 }

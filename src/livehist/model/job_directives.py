@@ -68,13 +68,14 @@ class JobDirective(Struct, omit_defaults=True):
 
     The child drops whatever overlaps `revoked` (saved, or claimed by another) and gives up the chunks of `recalled`
     that it has not started. It may merge what `claimed` contains. A worker delivers what overlaps `requested`.
-    The parent has the outputs of `accepted`.
+    If that `is_streamed`, the parent passes its parts on as they arrive. The parent has the outputs of `accepted`.
     A worker keeps its `contribution` frozen until a job directive omits it.
     """
 
     job: Job | None = None
     assignments: list[Assignment] = []
     contribution: Contribution | None = None
+    is_streamed: bool = False
     claimed: BitMap | None = None
     accepted: BitMap | None = None
     revoked: BitMap | None = None

@@ -79,11 +79,11 @@ class BatchSender:
     def predict_batch(self, job_id: str, arrivals: Iterable[Arrival]) -> None:
         """If the job's next batch lacks only `arrivals`, sum, log and send its parts as theirs arrive."""
         arrivals = [item for item in arrivals if item.delivery.job_id == job_id and not item.verdict.done()]
-        if arrivals and job_id not in self._predictions:
-            prediction = self._machine.predict_batch(job_id, [item.partial for item in arrivals])
-            if prediction and all(isinstance(partial, EncodedPartial) for partial in prediction[1]):
-                draft = self._predictions[job_id] = _Draft(*prediction)
-                self._tasks.spawn(self._save_draft(draft, arrivals))
+        if not arrivals or job_id in self._predictions:
+            return
+        if prediction := self._machine.predict_batch(job_id, [item.partial for item in arrivals]):
+            draft = self._predictions[job_id] = _Draft(*prediction)
+            self._tasks.spawn(self._save_draft(draft, arrivals))
 
     def log_batch(self, batch: Batch, merge: Merge[PartialHandle]) -> None:
         partials, merge.partials = merge.partials[::-1], []

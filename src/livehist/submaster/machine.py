@@ -21,7 +21,8 @@ from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial
 from livehist.submaster.outbox import Batch, Outbox, format_batch_name, parse_job_id
 from livehist.submaster.packetizer import Packetizer
-from livehist.submaster.rounds import MAX_DIRECT_COUNT, Round
+from livehist.submaster.rounds import Round
+from livehist.submaster.site_flush import MAX_STREAMED_COUNT
 
 HEARTBEAT_SECONDS = 0.2
 JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
@@ -146,13 +147,15 @@ class SubmasterMachine:
         """Return the job's next batch and its partials, if it is due once those that are `arriving` are accepted."""
         if job_id not in self.packetizer.jobs or (buffered := self._get_outbox(job_id).buffer.list_partials()) is None:
             return None
-        partials, flush = buffered + arriving, self.packetizer.get_flush(job_id)
+        partials, flush = arriving + buffered, self.packetizer.get_flush(job_id)
         coverage = BitMap().union(*(partial.coverage for partial in partials))
         is_disjoint = len(coverage) == sum(len(partial.coverage) for partial in partials)
-        if not (
-            flush.reason and is_disjoint and flush.awaited.issubset(coverage) and len(partials) <= MAX_DIRECT_COUNT
+        if (
+            not (flush.reason and is_disjoint and flush.awaited.issubset(coverage))
+            or len(partials) > MAX_STREAMED_COUNT
         ):
             return None
+        self._outboxes[job_id].predicted = coverage
         byte_count = sum(partial.byte_count for partial in partials)
         return Batch(self._create_batch_name(job_id), job_id, coverage, flush.reason, byte_count), partials
 
@@ -294,7 +297,7 @@ class SubmasterMachine:
                     self._commands.append(DeliverBatch(batch, self.uplink.parent_address))
         if undelivered or buffer.is_due:
             self._waiting_job_ids[job_id] = None
-        if merge := buffer.start_merge():
+        if not buffer.coverage.issubset(outbox.predicted) and (merge := buffer.start_merge()):
             self._commands.append(merge)
         self.packetizer.set_merging_bytes(job_id, buffer.merging_bytes)
 

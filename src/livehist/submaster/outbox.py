@@ -39,6 +39,7 @@ class Outbox:
     def __init__(self, job_id: str) -> None:
         self.buffer = MergeBuffer[PartialHandle](job_id)
         self.batches: list[Batch] = []
+        self.predicted = BitMap()  # The chunks of a batch that is summed while its partials arrive.
         self.retry_at = -math.inf
         self.has_log_error = False
         self.reason = FlushReason.FINAL  # These two describe the next batch.

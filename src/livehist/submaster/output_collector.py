@@ -174,7 +174,7 @@ class OutputCollector(Parent[SiteJob]):
             names = {name for group in round_groups for name in group}
             round_sizes = {name: size for name, size in member_sizes.items() if name in names}
             entry_count = max((job.ledger.holders[name].reported.entry_count for name in round_sizes), default=0)
-            if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count):
+            if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count, flush.is_idle):
                 sizes = {name: size for name, size in sizes.items() if name not in round_sizes}
                 if rounds.may_start(round_sizes.values(), self._rounds):
                     self._start_round(job, round_groups, round_sizes, entry_count, now)
@@ -253,8 +253,10 @@ class OutputCollector(Parent[SiteJob]):
         super()._reconcile(child, job, job_report, now)
         job.partial_bytes = job_report.ready_bytes or job.partial_bytes
         flush = self._changed_flushes[job.spec.id] = self.get_flush(job.spec.id)
-        is_leaving = not child.slot_count and job_report.ready_bytes and not job_report.working
-        if is_leaving and job.compute_confirmed_claims(child.name) and not self._is_transferring(flush, child.name):
+        # A worker that can join no round need not wait for the others' last chunks.
+        has_finished = not child.member.accepts_connections and flush.is_draining and not job.ledger.pending
+        is_due = (has_finished or not child.slot_count) and job_report.ready_bytes and not job_report.working
+        if is_due and job.compute_confirmed_claims(child.name) and not self._is_transferring(flush, child.name):
             self._request_delivery(flush, child.name)
 
     def _complete_job_directive(self, child: Child, job: SiteJob, job_directive: JobDirective) -> None:
@@ -265,4 +267,4 @@ class OutputCollector(Parent[SiteJob]):
         if round_ := self._find_round(job.spec.id, child.name):
             job_directive.contribution = round_.build_contribution(child.name)
         elif delivery := self.get_flush(job.spec.id).deliveries.get(child.name):
-            job_directive.requested = delivery[0]
+            job_directive.requested, job_directive.is_streamed = delivery[0], self.get_flush(job.spec.id).is_streamed

@@ -23,8 +23,10 @@ from livehist.model.node_messages import ShardTree
 
 GROUP_SIZE = 12  # At a site of more than 72 workers, groups grow with the square root of its size.
 MAX_DIRECT_BYTES = 40_000_000  # If the partials total less, direct deliveries are faster than a round.
-MAX_DIRECT_COUNT = 2  # So are this many of any size, since a sub-master receives twice as fast as a worker sends.
-MAX_ENTRY_BOUND_DIRECT_COUNT = 6  # Or this many, if their dict entries cost more time than their bytes.
+MAX_DIRECT_COUNT = 2  # So are this many of any size, which also move no more bytes.
+# Or this many, if the result waits for them or their dict entries cost more time than their bytes. A sub-master
+# receives six partials in the time that a round's second transfer takes, and passes their parts on as they arrive.
+MAX_URGENT_DIRECT_COUNT = 6
 MAX_RUNNING_ROUNDS = 2
 OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
 GROUP_ROUND_SECONDS = 30.0  # For this long after a worker was late, each group has a round of its own.
@@ -62,10 +64,10 @@ class Round:
         return Contribution(self.id, self.chunks_by_member[name], len(self.trees), max_shard_bytes)
 
 
-def is_worthwhile(partial_sizes: Collection[int], entry_count: int = 0) -> bool:
+def is_worthwhile(partial_sizes: Collection[int], entry_count: int = 0, is_final: bool = False) -> bool:
     """A round processes the `entry_count` of one member three times in sequence: to split, to sum and to join."""
     is_entry_bound = entry_count * SECONDS_PER_ENTRY > estimate_transfer_seconds(sum(partial_sizes))
-    max_direct_count = MAX_ENTRY_BOUND_DIRECT_COUNT if is_entry_bound else MAX_DIRECT_COUNT
+    max_direct_count = MAX_URGENT_DIRECT_COUNT if is_final or is_entry_bound else MAX_DIRECT_COUNT
     return len(partial_sizes) > max_direct_count and sum(partial_sizes) > MAX_DIRECT_BYTES
 
 

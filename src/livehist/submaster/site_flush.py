@@ -11,8 +11,10 @@ from livehist.model.node_messages import FlushReason
 from livehist.submaster.site_job import SiteJob
 
 MAX_UNORDERED_BYTES = 4_000_000  # An idle site flushes up to this total without waiting for the leader.
+MAX_STREAMED_COUNT = 8  # Of the partials of a batch. More are summed in pairs, each once all of it has arrived.
 MAX_SAMPLE_BYTES = 4_000_000  # A sample has at least one partial.
 DELIVERY_OVERHEAD_SECONDS = 0.005  # A worker's time per partial, beside that for its bytes.
+BATCH_SECONDS = 2.0  # Beside two transfers. What has arrived by then is sealed, so that views stay within 5 s.
 MIN_LATE_SECONDS = 1.25  # Of silence, after which a flush goes on without a worker. Two heartbeats fit in it.
 LATE_TIMEOUT_FRACTION = 0.2  # Of a transfer's timeout, if that is more. Splitting a large partial delays heartbeats.
 
@@ -40,6 +42,15 @@ class SiteFlush:
     def is_idle(self) -> bool:
         """Whether the site has finished all its chunks."""
         return not self.job.unfinished_count
+
+    @property
+    def is_draining(self) -> bool:
+        return self._order.is_draining
+
+    @property
+    def is_streamed(self) -> bool:
+        """Whether the last batch is being collected from so few workers that it can be summed part by part."""
+        return self.is_idle and len(self.deliveries) <= MAX_STREAMED_COUNT
 
     def compute_late_seconds(self, entry_count: int) -> float:
         timeout = compute_transfer_timeout(self.job.partial_bytes, entry_count)
@@ -102,7 +113,9 @@ class SiteFlush:
     def _await_chunks(self, chunks: BitMap, reason: FlushReason, now: float) -> None:
         self.awaited |= chunks - self.job.contested
         self.reason = reason
-        self._deadline = min(self._deadline, now + compute_transfer_timeout(self.job.partial_bytes))
+        self._deadline = min(
+            self._deadline, now + BATCH_SECONDS + 2 * estimate_transfer_seconds(self.job.partial_bytes)
+        )
 
     def _select_sample(self, max_count: int, now: float) -> BitMap:
         """Return the claims of the workers that were sampled least recently. Among equals, more chunks go first."""

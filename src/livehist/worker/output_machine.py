@@ -25,6 +25,7 @@ class Deliver:
 
     merge: Merge[Partial]
     address: str
+    is_streamed: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -57,7 +58,7 @@ class _JobOutputs:
         self.buffer = MergeBuffer[Partial](job_id)
         self.deliveries: list[Merge[Partial]] = []
         self.frozen: FrozenPartial | None = None
-        self.has_work = False  # As of the last directive.
+        self.has_work = self.is_streamed = False  # As of the last directive.
         self._job_id = job_id
         self._attached_coverage = BitMap()
 
@@ -160,9 +161,6 @@ class OutputMachine:
     def has_chunks(self) -> bool:
         return any(job.compute_coverage() for job in self._jobs.values())
 
-    def has_work(self, job_id: str) -> bool:
-        return job_id in self._jobs and self._jobs[job_id].has_work
-
     def end_job(self, job_id: str) -> None:
         if job := self._jobs.get(job_id):
             self._discard_chunks(job, job.compute_coverage())
@@ -170,7 +168,7 @@ class OutputMachine:
     def apply_job_directive(self, job_id: str, job_directive: JobDirective, has_work: bool) -> None:
         """`has_work` says that the worker has chunks of the job to run, those of `job_directive` included."""
         job = self._get_job(job_id)
-        job.has_work = has_work
+        job.has_work, job.is_streamed = has_work, job_directive.is_streamed
         if job_directive.revoked:
             self._discard_chunks(job, job_directive.revoked)
         if accepted := job_directive.accepted:
@@ -229,7 +227,7 @@ class OutputMachine:
                 commands.append(split)
             if job.buffer.is_due and (merge := job.buffer.take_all()):
                 job.deliveries.append(merge)
-                commands.append(Deliver(merge, submaster_address))
+                commands.append(Deliver(merge, submaster_address, job.is_streamed))
             elif merge := job.buffer.start_merge():
                 commands.append(merge)
         return commands

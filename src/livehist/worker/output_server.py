@@ -92,8 +92,8 @@ class OutputServer:
                 self._tasks.spawn(self._merge_partials(command))
             case Split(merge, frozen):
                 self._tasks.spawn(self._split_partial(merge, frozen))
-            case Deliver(merge, address):
-                self._tasks.spawn(self._deliver_partial(merge, address))
+            case Deliver(merge, address, is_streamed):
+                self._tasks.spawn(self._deliver_partial(merge, address, is_streamed))
 
     async def handle_request(self, message: OutputRequest) -> Reply:
         return Reply(*await self._supply_shard(message))
@@ -160,11 +160,11 @@ class OutputServer:
             self._machine.finish_merge(merge, partial)
         self._execute_commands()
 
-    async def _deliver_partial(self, merge: Merge[Partial], address: str) -> None:
+    async def _deliver_partial(self, merge: Merge[Partial], address: str, is_streamed: bool) -> None:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             with isolate_merge_errors(self._machine, merge):
-                encoded = await self._results.encode(merge.job_id, partial, not self._machine.has_work(merge.job_id))
+                encoded = await self._results.encode(merge.job_id, partial, is_urgent=is_streamed)
                 del partial
                 await self._send_partial(merge.job_id, address, encoded)
         self._machine.finish_delivery(merge)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from livehist.control.commands import Merge
 from livehist.control.uplink import Uplink
 from livehist.model.job_directives import Assignment, Contribution, FlushOrder, JobDirective
 from livehist.model.job_reports import JobReport
@@ -19,6 +20,11 @@ from tests.unit.output_samples import create_partial
 from tests.unit.scheduling_fakes import FakeChild, build_estimate, build_job, build_member
 
 NAMES = "abcdef"
+
+
+@pytest.fixture(autouse=True)
+def allow_small_final_rounds(monkeypatch):
+    monkeypatch.setattr("livehist.submaster.rounds.MAX_URGENT_DIRECT_COUNT", 2)
 
 
 class Site:
@@ -83,6 +89,23 @@ def finished_site():
     return site
 
 
+def test_few_last_partials_are_delivered_directly_and_summed_as_predicted(monkeypatch):
+    monkeypatch.setattr("livehist.submaster.rounds.MAX_URGENT_DIRECT_COUNT", len(NAMES))
+    site = Site()
+    site.report_progress(NAMES, now=0.1)
+    site.order_flush(0.1, is_draining=True)
+    assert (site.rounds, site.direct_names) == ([], set(NAMES))
+    partials = [Partial(site.ledger.holders[name].claimed.copy()) for name in NAMES]
+    assert site.machine.predict_batch("job", partials[1:]) is None
+    assert site.machine.predict_batch("job", partials)[1] == partials
+    commands = []
+    for name, partial in zip(NAMES, partials, strict=True):
+        assert site.machine.receive_partial("job", name, partial)
+        commands += site.take_commands(0.2)
+    [merge] = [item for item in (getattr(command, "merge", command) for command in commands) if isinstance(item, Merge)]
+    assert set(merge.partials) == set(partials)
+
+
 def test_round_is_accepted_once(finished_site):
     assert (finished_site.list_members(), finished_site.direct_names) == ([NAMES], set())
     assert [finished_site.finish_round(0, now=0.2) for _ in range(2)] == [True, False]
@@ -114,7 +137,7 @@ def test_round_goes_on_without_a_late_member_which_follows_in_another_batch(fini
 def test_each_group_has_its_own_round_after_a_worker_was_late(finished_site, monkeypatch):
     monkeypatch.setattr("livehist.submaster.rounds.GROUP_SIZE", 3)
     monkeypatch.setattr("livehist.submaster.rounds.MAX_DIRECT_BYTES", 0)
-    monkeypatch.setattr("livehist.submaster.rounds.MAX_DIRECT_COUNT", 1)
+    monkeypatch.setattr("livehist.submaster.rounds.MAX_URGENT_DIRECT_COUNT", 1)
     for now in (0.4, 0.8, 1.2, 1.6):
         finished_site.report_progress("abcde", now)
         finished_site.tick(now)
