@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from pathlib import Path
@@ -62,4 +63,4 @@ def start_htcondor(monkeypatch):
                 wait_until(lambda: subprocess.run(["condor_q"], capture_output=True).returncode == 0)
                 yield
             finally:
-                master.terminate()
+                master.send_signal(signal.SIGQUIT)  # A fast shutdown.

@@ -116,7 +116,7 @@ def test_htcondor_jobs_are_adopted_and_replaced(sites, tmp_path, monkeypatch):  
         check_adoption_and_replacement(
             pool, options, list_condor_jobs, lambda job_id: subprocess.run(["condor_rm", job_id])
         )
-        assert all("draining" in path.read_text() for path in tmp_path.glob("run/jobs/*.stderr"))
+        wait_until(lambda: ["stopped" in path.read_text() for path in tmp_path.glob("run/jobs/*.stderr")] == [True] * 2)
         check_misspelled_option(pool, options)
         wait_until(lambda: not list_condor_jobs())
 

@@ -163,7 +163,9 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
     root_directory = RootDirectory(network, lambda: server.get_parent_address())
     pool_name = config.pool if isinstance(config, PoolWorkerConfig) else ""
     replicator = Replicator(config.address, network, root_directory)
-    replicate_file = functools.partial(replicator.move_file, store) if pool_name else replicator.replicate_file
+    replicate_file: Callable[..., Any] = replicator.replicate_file
+    if isinstance(config, PoolWorkerConfig):
+        replicate_file = functools.partial(replicator.move_file, store, config.has_other_sites)
     if forbids_ptrace := not can_set_hash_secret():
         logger.warning("this worker forbids ptrace: all queries of the cluster order sets as with PYTHONHASHSEED=0")
 

@@ -214,6 +214,7 @@ class PoolWorkerConfig(WorkerConfig, kw_only=True, tag="pool_worker"):
     """It is never stored. The worker's credentials and its listening socket come from its pool."""
 
     pool: str
+    has_other_sites: bool = False
     idle_timeout: Annotated[float, Meta(gt=0)] | None = None
 
     def __post_init__(self) -> None:

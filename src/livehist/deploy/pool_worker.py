@@ -90,6 +90,7 @@ def _build_config(
         name=admission.name,
         site=admission.site,
         pool=token.pool,
+        has_other_sites=admission.has_other_sites,
         address=membership.address,
         state_directory=str(directory),
         cluster_secret=admission.cluster_secret,

@@ -28,8 +28,8 @@ from livehist.tasks import get_time
 
 LOGIN_HEADER = struct.Struct("=I")  # The size of the encoded `Login`.
 SLOTS_PER_READER = 2
-IDLE_TIMEOUT_SECONDS = 60.0
-MAX_IDLE_SET_COUNT = 4
+IDLE_TIMEOUT_SECONDS = 8.0
+RECENT_SET_COUNT, RECENT_IDLE_TIMEOUT_SECONDS = 4, 60.0  # Those of the most recently used credentials stay longer.
 CLEANUP_INTERVAL_SECONDS = 2.0
 
 
@@ -104,7 +104,8 @@ class UserProcesses:
             self.credentials.discard_unused()
             idle_items = [item for item in self._sets.items() if not item[1].call_count]
             for index, (key, processes) in enumerate(sorted(idle_items, key=lambda item: -item[1].used_at)):
-                if index >= MAX_IDLE_SET_COUNT or get_time() > processes.used_at + IDLE_TIMEOUT_SECONDS:
+                timeout = RECENT_IDLE_TIMEOUT_SECONDS if index < RECENT_SET_COUNT else IDLE_TIMEOUT_SECONDS
+                if get_time() > processes.used_at + timeout:
                     self._sets.pop(key).close()
 
     def close(self) -> None:

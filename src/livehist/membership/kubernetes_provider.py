@@ -143,4 +143,4 @@ class KubernetesProvider:
         with contextlib.suppress(client.ApiException):
             options = {"container": pod.spec.containers[0].name, "tail_lines": LOG_LINE_COUNT, **self._arguments}
             log = log or self._api.read_namespaced_pod_log(pod.metadata.name, **options)
-        return JobState(False, pod.status.phase.lower(), log)
+        return JobState(False, pod.status.phase.lower(), log or "")

@@ -1,5 +1,6 @@
 """Slurm, HTCondor and local processes, through Parsl's providers."""
 
+import json
 import os
 import shlex
 import subprocess
@@ -27,12 +28,14 @@ _LIST_COMMANDS = {
 
 def _create_provider(name: ProviderName, template: JobTemplate) -> Any:
     minutes, seconds = divmod(template.get_walltime_seconds(), 60)
-    walltime = {"walltime": f"{minutes // 60}:{minutes % 60}:{seconds}"} if name != "local" else {}
+    overrides = {"walltime": f"{minutes // 60}:{minutes % 60}:{seconds}"} if name != "local" else {}
     condor_options = {
         "cores_per_slot": template.slot_count,
         "mem_per_slot": DEFAULT_GIB_PER_SLOT * template.slot_count,
         "transfer_input_files": [str(template.token_path)],
     }
+    if name == "htcondor":  # Otherwise the log of a job that is removed never reaches this host.
+        overrides["scheduler_options"] = f"stream_error = true\n{template.options.get('scheduler_options', '')}"
     choices: dict[str, tuple[type, Mapping[str, Any]]] = {
         "slurm": (providers.SlurmProvider, {"cores_per_node": template.slot_count, "exclusive": False}),
         "htcondor": (providers.CondorProvider, condor_options),
@@ -40,7 +43,7 @@ def _create_provider(name: ProviderName, template: JobTemplate) -> Any:
     }
     provider_class, defaults = choices[name]
     try:  # With this launcher the worker replaces the job's shell, and so gets its signals.
-        return provider_class(**{"launcher": SimpleLauncher(), **defaults, **template.options, **walltime})
+        return provider_class(**{"launcher": SimpleLauncher(), **defaults, **template.options, **overrides})
     except Exception as error:
         raise InvalidRequestError(f"cannot create Parsl's {provider_class.__name__}: {error}") from error
 
@@ -53,6 +56,17 @@ def _run_command(*command: str) -> str:
     if result.returncode:
         raise LivehistError(f"{command[0]} has failed: {result.stderr.strip()}")
     return result.stdout
+
+
+def _remove_condor_jobs(job_ids: list[str]) -> list[bool]:
+    """Parsl would use `condor_rm -forcex`, which does not wait for a worker's drain."""
+    try:
+        _run_command("condor_qedit", *job_ids, "LeaveJobInQueue=false")
+    except LivehistError:
+        return [False] * len(job_ids)
+    with suppress(LivehistError):  # It fails for a job that has ended, and so has just left the queue.
+        _run_command("condor_rm", *job_ids)
+    return [True] * len(job_ids)
 
 
 def _read_log_end(path: str) -> str:
@@ -87,7 +101,8 @@ class ParslProvider:
             raise LivehistError(f"cannot submit a job: {error}") from error
 
     def cancel_jobs(self, job_ids: list[str]) -> list[str]:
-        results = zip(job_ids, self._provider.cancel(job_ids), strict=True)
+        cancel = _remove_condor_jobs if self._name == "htcondor" else self._provider.cancel
+        results = zip(job_ids, cancel(job_ids), strict=True)
         for job_id in (cancelled_ids := [job_id for job_id, is_cancelled in results if is_cancelled]):
             del self._provider.resources[job_id]
         return cancelled_ids
@@ -97,7 +112,7 @@ class ParslProvider:
         for job_id, status in zip(job_ids, self._provider.status(job_ids), strict=True):
             states[job_id] = JobState(status.state is ParslState.RUNNING)
             if status.terminal:
-                log = self._remove_condor_job(job_id) if self._name == "htcondor" else status.stderr_summary
+                log = self._take_condor_log(job_id) if self._name == "htcondor" else status.stderr_summary
                 states[job_id] = JobState(False, status.state.name.lower(), log or "")
                 del self._provider.resources[job_id]
         return states
@@ -105,10 +120,10 @@ class ParslProvider:
     def close(self) -> None:
         pass
 
-    def _remove_condor_job(self, job_id: str) -> str:
+    def _take_condor_log(self, job_id: str) -> str:
         """Parsl leaves ended and held jobs in the queue. Return why the job is held, or else the end of its log."""
-        path = reason = ""
-        with suppress(LivehistError):
-            path, _, reason = _run_command("condor_q", job_id, "-af:n", "Err", "HoldReason").strip().partition("\n")
-        self._provider.cancel([job_id])
-        return _read_log_end(path) if reason == "undefined" else reason
+        job = {}
+        with suppress(LivehistError, ValueError):
+            (job,) = json.loads(_run_command("condor_q", job_id, "-json", "-attributes", "Err,HoldReason"))
+        _remove_condor_jobs([job_id])
+        return job.get("HoldReason") or _read_log_end(job.get("Err", ""))

@@ -137,6 +137,7 @@ class PoolTable:
             addresses,
             self._cluster_secret,
             pool_name,
+            has_other_sites=len(self._site_names) > 1,
         )
 
     def record_job_count(self, name: str, job_count: int) -> None:

@@ -94,6 +94,7 @@ class Admission(Message):
     submaster_addresses: list[str]
     cluster_secret: str | None
     pool_name: str
+    has_other_sites: bool
 
 
 class DescribeSite(Message):

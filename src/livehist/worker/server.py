@@ -17,13 +17,14 @@ from livehist.control.parent import MAX_TICK_GAP_SECONDS
 from livehist.control.relay import ArtifactCache
 from livehist.control.ticker import call_periodically
 from livehist.environment.profile import describe_mismatch, encode_profile
-from livehist.errors import AuthenticationError, LivehistError
+from livehist.errors import AuthenticationError, LivehistError, UnavailableError
 from livehist.file_service.derived_service import FileServer
 from livehist.file_service.index_mirror import IndexMirror
 from livehist.model.catalog_messages import ReadBlocks, ReadIndex, ReadRanges
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import is_derived_root
+from livehist.model.derived_messages import RecomputeChunk
 from livehist.model.files import AccessRule
 from livehist.model.job_directives import Assignment
 from livehist.model.job_events import JobEvents
@@ -186,6 +187,8 @@ class WorkerServer:
             return Reply(DrainProgress(self._machine.drain_chunks()))
         if isinstance(request.message, ReadRanges | ReadBlocks | ReadIndex):
             await self._serving_gate.wait_for_turn(request.message.requester.scope)
+        if isinstance(call := request.message, RecomputeChunk) and describe_mismatch(self._profile, call.job.profile):
+            raise UnavailableError(f"worker {self._name} has {describe_mismatch(self._profile, call.job.profile)}")
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:

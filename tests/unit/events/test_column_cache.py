@@ -420,3 +420,21 @@ def test_prediction_prefers_the_job_then_its_user_then_the_majority():
         predictor.record_names(build_job(str(index), user), frozenset(names))
     jobs = build_job("0"), build_job("new"), build_job("new", "carol")
     assert list(map(predictor.predict_names, jobs)) == [set("az"), set("bcz"), set("z")]
+
+
+def test_executor_that_skips_opening_a_file_gets_no_cached_blocks_that_its_user_may_not_read(worker, monkeypatch):
+    async def deny_bob(request):
+        if request.message.requester.user == "bob":
+            raise ReadError("permission denied")
+        return await handle_request(request)
+
+    handle_request, call_daemon = worker.network.service.handle_request, mock.Mock(wraps=worker.call_daemon)
+    monkeypatch.setattr(worker.network.service, "handle_request", deny_bob)
+    monkeypatch.setattr(worker, "call_daemon", call_daemon)
+    worker.check_columns(worker.add_file(write_lzma, "remote"))
+    request = next(call.args[0] for call in call_daemon.call_args_list if call.args[0].block_ranges)
+    worker.spec = replace(worker.spec, job=build_job("second", "carol"))
+    assert all(worker.call_daemon(request))
+    worker.spec = replace(worker.spec, job=build_job("third", "bob"))
+    with pytest.raises(ReadError, match="permission denied"):
+        worker.call_daemon(request)

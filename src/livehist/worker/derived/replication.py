@@ -48,10 +48,10 @@ class Replicator:
             raise UnavailableError(f"no other node has stored a second copy: {'; '.join(errors)}")
         return replace(file, replicas=file.replicas + roots)
 
-    async def move_file(self, store: DerivedStore, file: FileRecord, user: str) -> FileRecord:
+    async def move_file(self, store: DerivedStore, has_other_sites: bool, file: FileRecord, user: str) -> FileRecord:
         """Like `replicate_file` for a pool worker, whose own copy in `store` does not count and is then deleted.
 
-        One copy suffices where the cluster has only one store.
+        One copy suffices where the cluster has one site, and that has only one store.
         """
         errors: list[str] = []
         try:
@@ -67,8 +67,9 @@ class Replicator:
             await store.delete_files([file.name])
         errors.clear()
         roots = await self._add_copies(file := replace(file, replicas=(root,)), address, user, errors)
-        if errors and not roots:
-            raise UnavailableError(f"no node has stored a second copy: {'; '.join(errors)}")
+        if (errors or has_other_sites) and not roots:
+            reason = "; ".join(errors) or "no other site is reachable"
+            raise UnavailableError(f"no node has stored a second copy: {reason}")
         return replace(file, replicas=file.replicas + roots)
 
     async def _copy_file(self, request: CopyFile, root: str, address: str, errors: list[str]) -> bool:

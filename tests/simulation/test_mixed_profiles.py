@@ -1,0 +1,33 @@
+"""A query runs only on the workers of its numeric profile, wherever its files are."""
+
+import pytest
+
+from livehist.model.queries import Status
+from tests.simulation import cluster
+from tests.simulation.checker import Checker
+from tests.simulation.scripted import run_script
+
+UPGRADED_PROFILE = cluster.WORKER_PROFILE | {"numpy": "3"}
+
+
+@pytest.mark.parametrize("names", [["s0w0"], ["s0w0", "s0w1"], ["s0w0", "s0w1", "s1w1"]], ids=len)
+def test_query_completes_without_the_workers_that_are_upgraded(monkeypatch, names):
+    """Only the site of the first two has the files."""
+
+    async def upgrade_workers(script):
+        await script.wait_for_coverage()
+        monkeypatch.setattr(cluster, "WORKER_PROFILE", UPGRADED_PROFILE)
+        for host in map(script.world.hosts.get, names):
+            host.process.kill()
+            script.world.disturb_hosts([host])
+            script.cluster.start_host(host)
+            upgraded_hosts.add(host)
+        assert await script.wait_for_status(40) is Status.COMPLETE
+
+    def check_start(checker, host, job, chunk):
+        assert host not in upgraded_hosts
+        check_chunk_start(checker, host, job, chunk)
+
+    upgraded_hosts, check_chunk_start = set(), Checker.check_chunk_start
+    monkeypatch.setattr(Checker, "check_chunk_start", check_start)
+    run_script(monkeypatch, upgrade_workers, replicas=(("s0-root",),))
