@@ -1,4 +1,4 @@
-# An image for the workers of a pool. Run the masters from the same image, since all nodes need equal libraries.
+# An image for the workers of a pool. The masters need the same release of livehist.
 # In the source directory:
 #   docker build --file examples/worker.Dockerfile --tag livehist .
 #   apptainer build livehist.sif docker-daemon://livehist:latest
