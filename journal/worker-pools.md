@@ -74,3 +74,19 @@ were cached for one CPU model. `livehist precompile` now also stores portable on
 
 Parsl's providers submit and cancel; dask-jobqueue would have required `distributed`. The policy is one division: queued slot time over `--target-seconds`. It ignores
 where the data is, so idle workers at another site count fully. Slurm signals every process of a job, so templates, executors and readers must survive SIGTERM.
+
+## HTCondor and Kubernetes
+
+| System | Finding | Consequence |
+| --- | --- | --- |
+| HTCondor 23.9, from Debian 13 | Parsl cancels with `condor_rm -forcex`, and the log of such a job ended in the middle of its drain. Without `stream_error`, a removed job left no log. Ended jobs stayed in the queue. | livehist removes jobs itself. |
+| Parsl's Kubernetes provider, by its source | Pods restart for ever, get 500 MiB, and cannot mount a secret. A deleted pod stays "running". | livehist calls the API directly. |
+| A real API server, 1.34 | It returns no body for an empty log, which the mock never did. | A crash of the scaler was fixed. |
+
+To adopt the jobs of a killed scaler, a file of job IDs would have been simplest. But a batch system that loses its state reuses IDs, and the scaler would cancel
+other jobs of the account. Jobs are found by a name that hashes the pool's secret and the directory.
+
+## Pools in the simulator
+
+The first 60 scenarios found that a pool worker accepted one copy of a skim when its request to the leader was lost. Always requiring a second site then stalled a cluster
+whose other site was destroyed, in 1 of 450 scenarios. One copy now suffices once the leader has named no other site for 6 s.

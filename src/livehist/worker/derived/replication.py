@@ -21,6 +21,7 @@ from livehist.worker.root_directory import RootDirectory
 MAX_ATTEMPT_COUNT = 4
 AVOIDANCE_SECONDS = 30.0  # After a failure, a node is the last choice for this long, or none if it is remote.
 MAX_AVOIDANCE_SECONDS = 300.0  # That time doubles with each further failure. Behind a firewall, no copy ever succeeds.
+SOLE_SITE_SECONDS = 6.0  # Longer than the sites need to attach to a new leader.
 QUICK_FAILURE_SECONDS = 2.0  # A remote node that has failed this fast, as during its restart, stays the last choice.
 
 
@@ -40,6 +41,7 @@ class Replicator:
         self._directory = directory
         self._avoidances_by_root: dict[str, _Avoidance] = {}
         self._remote_servers: dict[str, list[str]] = {}  # As the leader has last named them.
+        self._sole_site_since = math.inf  # The leader has named none since then.
 
     async def replicate_file(self, file: FileRecord, user: str) -> FileRecord:
         """Return `file` with its further replicas, once they are durable. The leader adds one that has failed."""
@@ -51,7 +53,7 @@ class Replicator:
     async def move_file(self, store: DerivedStore, has_other_sites: bool, file: FileRecord, user: str) -> FileRecord:
         """Like `replicate_file` for a pool worker, whose own copy in `store` does not count and is then deleted.
 
-        One copy suffices where the cluster has one site, and that has only one store.
+        One copy suffices where the site has one store, and the cluster no other site that has been attached recently.
         """
         errors: list[str] = []
         try:
@@ -67,7 +69,8 @@ class Replicator:
             await store.delete_files([file.name])
         errors.clear()
         roots = await self._add_copies(file := replace(file, replicas=(root,)), address, user, errors)
-        if (errors or has_other_sites) and not roots:
+        expects_other_site = has_other_sites and get_time() < self._sole_site_since + SOLE_SITE_SECONDS
+        if (errors or expects_other_site) and not roots:
             reason = "; ".join(errors) or "no other site is reachable"
             raise UnavailableError(f"no node has stored a second copy: {reason}")
         return replace(file, replicas=file.replicas + roots)
@@ -130,6 +133,7 @@ class Replicator:
             for root in servers.keys() - self._remote_servers.keys() - set(refusing_roots):
                 self._avoidances_by_root.pop(root, None)
             self._remote_servers = servers
+            self._sole_site_since = math.inf if servers else min(self._sole_site_since, get_time())
         roots = (
             root
             for root in sorted(self._remote_servers, key=self._has_failed)
