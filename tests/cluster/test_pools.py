@@ -67,10 +67,16 @@ def test_pool_alone_merges_large_results_and_writes_a_skim_that_outlives_it(site
 
 
 def test_skim_of_a_pool_worker_gets_two_static_copies(sites, tmp_path):
+    def write_skim(events):
+        """A pool worker attaches before its executors are ready, so the static one waits for its first call."""
+        while not (tmp_path / "calls").read_text():
+            time.sleep(0.05)
+        time.sleep(0.2)
+        return livehist.Snapshot({"id": events.id}, "skim")
+
     with livehist.LocalCluster(sites, 1) as cluster, PoolProcesses(cluster, tmp_path) as pool:
         pool.start_workers(2, "--set", f"execution_log={tmp_path}/calls")
-        submit_skim(client := cluster.connect(), "skim", "*.root", delay=0.2).result(120)
-        assert (tmp_path / "calls").read_text()
+        (client := cluster.connect()).submit(write_skim, "*.root").result(120)
         assert {frozenset(file.replicas) for file in client.list_files("skim")} == {
             frozenset({"derived@submaster-site", "derived@worker-site-0"})
         }

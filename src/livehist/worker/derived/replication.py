@@ -137,7 +137,9 @@ class Replicator:
         roots = (
             root
             for root in sorted(self._remote_servers, key=self._has_failed)
-            if root not in excluded_roots and (not self._has_failed(root) or self._avoidances_by_root[root].is_quick)
+            if root != own_root  # That of a pool worker's first copy may differ from the one of the last answer.
+            and root not in excluded_roots
+            and (not self._has_failed(root) or self._avoidances_by_root[root].is_quick)
         )
         return next(((root, self._remote_servers[root][0]) for root in roots), None)
 
