@@ -89,5 +89,5 @@ other jobs of the account. Jobs are found by a name that hashes the pool's secre
 ## Pools in the simulator
 
 The first 60 scenarios found that a pool worker accepted one copy of a skim when its request to the leader was lost. Always requiring a second site then stalled a cluster
-whose other site was destroyed, in 1 of 450 scenarios. One copy now suffices once the leader has named no other site for 6 s. In 1 of 600 more, a worker that had moved to
+whose other site was destroyed, in 1 of 450 scenarios. One copy now suffices once the leader has named no other site for 6 s. In 1 of 200 more, a worker that had moved to
 another site took that site's store for its remote one, and recorded one copy twice.
