@@ -53,8 +53,8 @@ def build_analysis(names):
 
 
 def measure_cpu_seconds(cluster):
-    """Return the CPU time by kind of process. That of an ended process is in its parent's."""
-    time.sleep(1)  # Scanners and executors end.
+    """Return the CPU time by kind of process."""
+    time.sleep(1)  # Scanners end.
     times = Counter()
     for node in cluster.nodes:
         kind = "serving node" if node.site == "storage" else "daemon" if "worker" in node.name else "masters"
@@ -62,7 +62,7 @@ def measure_cpu_seconds(cluster):
         for process in root.children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 child_kind = "readers" if "file_reader" in " ".join(process.cmdline()) else "executors"
-                times[child_kind if kind == "daemon" else kind] += sum(process.cpu_times()[:4])
+                times[child_kind if kind == "daemon" else kind] += sum(process.cpu_times()[:2])
     return times
 
 
@@ -74,6 +74,7 @@ def time_scan(location, is_served, shape, slot_count, expected):
         before, started_at = measure_cpu_seconds(cluster), time.monotonic()
         view = client.submit(build_analysis(NAMES[shape]), DATASET).result()
         seconds, cpu_seconds = time.monotonic() - started_at, measure_cpu_seconds(cluster) - before
+        cpu_seconds["executors"] = view.info.usage.cpu_seconds  # Those that have ended are in no process's total.
     if view.outputs != expected:
         raise AssertionError(f"{view} has the sum {view.outputs}, expected {expected}")
     return seconds, cpu_seconds
