@@ -115,9 +115,10 @@ class Catalog:
         return self.entries.resolve_name(name, user).info
 
     async def add_unregistered_dataset(
-        self, name: str, user: str, files: Sequence[FileRecord], origin: Origin | None
+        self, name: str, user: str, files: Sequence[FileRecord], origin: Origin | None, unopened_file_count: int = 0
     ) -> DatasetInfo:
-        async with self.manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as info:
+        async with self.manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as stored:
+            info = replace(stored, unopened_file_count=unopened_file_count)
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._new_bytes_by_user[user] += sum_blob_bytes([info.manifest_blob])
         return info

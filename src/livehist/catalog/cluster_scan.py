@@ -1,6 +1,7 @@
 """The leader's part of a scan. It drives every site in short, repeatable steps: list, then describe in batches."""
 
 import asyncio
+import bisect
 import glob
 import itertools
 import posixpath
@@ -39,7 +40,7 @@ from livehist.model.catalog_messages import (
     ScanDepth,
     ScanSite,
 )
-from livehist.model.client_messages import CheckedFiles, Resolution
+from livehist.model.client_messages import CheckedFiles, Resolution, ResolveFiles
 from livehist.model.codec import Buffer, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.files import FilePattern, FileRecord, is_url
@@ -54,6 +55,8 @@ OUTAGE_TIMEOUT = 60.0  # The default `unavailable_timeout` of a query.
 FIRST_OUTAGE_DELAY, MAX_OUTAGE_DELAY = 1.0, 8.0
 BACKGROUND_FILES_PER_SERVER = 4
 BATCHES_IN_FLIGHT = 2
+# A query with `max_events` opens this many further files under storage roots, in order to know the data set's size.
+MAX_NEEDLESS_FILE_COUNT = 100
 # A response for URLs under no storage root contains their indexes, which are taken to be large until one is known.
 MAX_BATCH_INDEX_BYTES = 128 << 20
 ASSUMED_INDEX_BYTES = 4 << 20
@@ -134,6 +137,30 @@ def _group_files(patterns: Sequence[FilePattern], listings: Mapping[str, Listing
     }
 
 
+def _plan_steps(files_by_root: FilesByRoot, is_limited: bool) -> list[tuple[FilesByRoot, int]]:
+    """Return growing groups of files in the order of their names, each with the number of files after it."""
+    names = sorted(
+        {name for files in files_by_root.values() for name, _ in files} if is_limited else (), key=strip_credentials
+    )
+    min_saved_count = 0 if files_by_root.get(EXTERNAL_ROOT) else MAX_NEEDLESS_FILE_COUNT
+    stops = list(
+        itertools.takewhile(lambda stop: stop + min_saved_count < len(names), (4**n for n in itertools.count()))
+    )
+    if not stops:
+        return [(files_by_root, 0)]
+    step_by_name = {name: bisect.bisect_right(stops, index) for index, name in enumerate(names)}
+    steps: list[FilesByRoot] = [{root: [] for root in files_by_root} for _ in range(len(stops) + 1)]
+    for root, files in files_by_root.items():
+        for file in files:
+            steps[step_by_name[file[0]]][root].append(file)
+    return list(zip(steps, (len(names) - stop for stop in [*stops, len(names)]), strict=True))
+
+
+def _count_events(required_files: FilesByRoot, descriptions: Mapping[str, Descriptions]) -> int:
+    readable = omit_unreadable_files(required_files, descriptions).values()
+    return sum({file.name: file.entry_count for item in readable for file in item.files}.values())
+
+
 def _take_outages(descriptions: Mapping[str, Descriptions]) -> dict[str, list[Outage]]:
     """Remove and return the outages of servers that have answered for any file. Another's name may be misspelled."""
 
@@ -196,27 +223,34 @@ class ClusterScan:
         return ListedFiles(patterns, files, file_indexes)
 
     async def resolve_files(
-        self, patterns: Sequence[FilePattern], known_roots: Collection[str], url_cache: UrlCache, skips_unreadable: bool
+        self, patterns: Sequence[FilePattern], known_roots: Collection[str], url_cache: UrlCache, request: ResolveFiles
     ) -> tuple[list[FileRecord], Resolution]:
         """Like `find_files`, for one query. That needs only the replicas that `patterns` themselves match."""
+        skips_unreadable = request.skips_unreadable
         listings = await self._match_named_files(patterns) or await self._match_under_all_roots(patterns, known_roots)
         problems = await self._list_unmatched_patterns(patterns, listings)
         raise_problems([] if skips_unreadable else problems)
         files_by_root = await run_gil_bound(_group_files, patterns, listings)
-        required_files, further_files = await run_gil_bound(_separate_replicas, files_by_root, self._further_replicas)
-        descriptions, further_descriptions = await run_all(
-            self._describe_files(files, listings, ScanDepth.HEADER, url_cache)
-            for files in (required_files, further_files)
-        )
-        for root, item in further_descriptions.items():
-            descriptions[root].files += item.files
+        descriptions, required_files = {root: Descriptions() for root in listings}, FilesByRoot()
+        unopened_count, max_events = 0, request.max_events
+        for step_files, unopened_count in await run_gil_bound(_plan_steps, files_by_root, max_events is not None):
+            step_required, step_further = await run_gil_bound(_separate_replicas, step_files, self._further_replicas)
+            required, further = await run_all(
+                self._describe_files(files, listings, ScanDepth.HEADER, url_cache)
+                for files in (step_required, step_further)
+            )
+            for root, item in descriptions.items():
+                item.extend(replace(required[root], files=required[root].files + further[root].files))
+                required_files.setdefault(root, []).extend(step_required[root])
+            if unopened_count and _count_events(required_files, descriptions) >= (max_events or 0):
+                break
         await self._hash_uncompared_files(descriptions, listings, url_cache)
         if skips_unreadable:
             problems += sorted(list_read_problems(descriptions))
             descriptions = await run_gil_bound(omit_unreadable_files, required_files, descriptions)
         files = await run_gil_bound(combine_replicas, descriptions, False)
         file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
-        return files, Resolution(file_indexes, problems)
+        return files, Resolution(file_indexes, problems, unopened_count)
 
     async def _list_unmatched_patterns(
         self, patterns: Sequence[FilePattern], listings: Mapping[str, Listing]

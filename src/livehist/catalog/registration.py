@@ -229,11 +229,9 @@ class Registrar:
         else:
             urls = ((item.pattern, item.tree) for item in patterns)
             with self._catalog.url_indexes.open_recent_cache(urls) as url_cache:
-                files, resolution = await scan.resolve_files(
-                    patterns, self._catalog.known_roots, url_cache, request.skips_unreadable
-                )
+                files, resolution = await scan.resolve_files(patterns, self._catalog.known_roots, url_cache, request)
                 await self._catalog.url_indexes.retain_scans(url_cache, files)
-        info = await self._catalog.add_unregistered_dataset(name, user, files, origin)
+        info = await self._catalog.add_unregistered_dataset(name, user, files, origin, resolution.unopened_file_count)
         return Reply(Datasets([info]), [await run_gil_bound(encode, resolution)])
 
     async def _check_files(self, payload: Buffer, user: str, scan: ClusterScan) -> CheckedFiles:

@@ -204,11 +204,11 @@ class Client:
         return {name: list(item.files) for name, item in self.resolve_datasets(parse_fileset(fileset)).items()}
 
     def resolve_datasets(
-        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False
+        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False, max_events: int | None = None
     ) -> dict[str, ResolvedFiles]:
         """Scan for `coffea.Runner`, which needs the files before it can build its analysis."""
         resolved = {}
-        for name, response in self._scan_datasets(datasets, skips_unreadable).items():
+        for name, response in self._scan_datasets(datasets, skips_unreadable, max_events).items():
             files = list(self._plans.get_manifest(blob := _get_manifest_blob(response)))
             resolution = decode(response.payload, messages.Resolution)
             resolved[name] = ResolvedFiles(blob, files, resolution, datasets[name].metadata)
@@ -305,12 +305,16 @@ class Client:
         request.skipped_files = truncate_problems(list(map(str, skipped_files)), MAX_REPORTED_PROBLEMS)
         request.manifest_by_dataset = {key: item.manifest_blob for key, item in resolved.items()}
         if unregistered:
-            request.manifest_by_dataset |= self._resolve_files(unregistered)
+            needs_all_files = (
+                entries is not None or request.friends or query_options.fraction or query_options.empty_files
+            )
+            max_events = None if needs_all_files else query_options.max_events
+            request.manifest_by_dataset |= self._resolve_files(unregistered, max_events)
             with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
                 return self._send_submission(request, attached, artifacts)
             request.request_id = secrets.token_hex(16)  # The previous ID would get the stored refusal.
             request.min_sequence = None
-            request.manifest_by_dataset |= self._resolve_files(unregistered)
+            request.manifest_by_dataset |= self._resolve_files(unregistered, max_events)
         return self._send_submission(request, attached, artifacts)
 
     def _send_submission(
@@ -414,16 +418,17 @@ class Client:
             ["Data set", "Files", "Events", "Owner"], datasets
         )
 
-    def _resolve_files(self, datasets: Mapping[str, DatasetSpec]) -> dict[str, str]:
+    def _resolve_files(self, datasets: Mapping[str, DatasetSpec], max_events: int | None) -> dict[str, str]:
         """Scan the files of unregistered `datasets`, and return the manifest blob of each."""
-        return {name: _get_manifest_blob(response) for name, response in self._scan_datasets(datasets).items()}
+        responses = self._scan_datasets(datasets, False, max_events)
+        return {name: _get_manifest_blob(response) for name, response in responses.items()}
 
     def _scan_datasets(
-        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False
+        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool, max_events: int | None
     ) -> dict[str, Response]:
         def resolve_dataset(name: str) -> Response:
             payload = _encode_patterns(datasets[name].patterns)
-            return self._run_scan(messages.ResolveFiles(name, skips_unreadable), [payload], None)
+            return self._run_scan(messages.ResolveFiles(name, skips_unreadable, max_events), [payload], None)
 
         pool = ThreadPoolExecutor(MAX_CONCURRENT_SCANS)
         try:

@@ -23,7 +23,7 @@ from livehist.file_service.patterns import is_literal_match
 from livehist.model.codec import encode
 from livehist.model.files import FilePattern, FileRecord, is_url
 from livehist.model.fileset_paths import DatasetPaths
-from livehist.model.urls import has_wildcards, split_parameters, strip_credentials
+from livehist.model.urls import split_parameters
 from livehist.model.view import EventRange
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
@@ -95,23 +95,6 @@ def _check_file_uuid(item: WorkItem, file: FileRecord) -> None:
         raise InvalidRequestError(f"{file.name} is not the file that its work items were made from; preprocess again")
 
 
-def _drop_later_urls(client: "Client", datasets: Mapping[str, DatasetSpec], max_events: int) -> dict[str, DatasetSpec]:
-    """Shorten each list of URLs to a start, in the order of names, that has `max_events`. Later scans reuse these."""
-    result, file_count = dict(datasets), 1
-    remaining = {
-        name: sorted(item.patterns, key=lambda item: strip_credentials(item.pattern))
-        for name, item in datasets.items()
-        if all(is_url(pattern.pattern) and not has_wildcards(pattern.pattern) for pattern in item.patterns)
-    }
-    while remaining := {name: patterns for name, patterns in remaining.items() if len(patterns) > 2 * file_count}:
-        starts = {name: DatasetSpec(patterns[:file_count], {}) for name, patterns in remaining.items()}
-        for name, item in client.resolve_datasets(starts, skips_unreadable=True).items():
-            if sum(file.entry_count for file in item.files) >= max_events:
-                result[name] = datasets[name]._replace(patterns=remaining.pop(name)[:file_count])
-        file_count *= 4
-    return result
-
-
 def describe_file(file: FileRecord) -> dict[str, Any]:
     """Return what coffea's preprocessing adds to the metadata of a file."""
     return {"numentries": file.entry_count, "uuid": compute_file_uuid(file).bytes, "clusters": file.cluster_boundaries}
@@ -139,14 +122,12 @@ class Fileset:
         return cls({name: item._replace(patterns=item.patterns[:max_pattern_count]) for name, item in datasets})
 
     def scan_files(self, client: "Client", skipped_classes: ExceptionClasses, max_events: int | None = None) -> None:
-        """Find the files, except those with errors of `skipped_classes`, and the URLs after the first `max_events`."""
-        if max_events is not None:
-            self._datasets = _drop_later_urls(client, self._datasets, max_events)
+        """Find the files, except those with errors of `skipped_classes`, and most after the first `max_events`."""
         datasets = {
             name: DatasetSpec(list(map(_resolve_pattern, patterns)), _select_plain_metadata(name, metadata))
             for name, (patterns, metadata, _) in self._datasets.items()
         }
-        resolved = client.resolve_datasets(datasets, skips_unreadable=True)
+        resolved = client.resolve_datasets(datasets, skips_unreadable=True, max_events=max_events)
         problems = [f"data set {name}: {text}" for name, item in resolved.items() for text in item.resolution.problems]
         if fatal_problems := [text for text in problems if not issubclass(classify_problem(text), skipped_classes)]:
             raise classify_problem(fatal_problems[0])(_join_problems(fatal_problems))

@@ -42,18 +42,19 @@ _STRING_OR_NON_FINITE = re.compile(r'"(?:[^"\\]++|\\.)*+"|NaN|Infinity')
 
 def is_complete(view: View) -> bool:
     """Return whether `view` covers its whole data sets, without an event limit, `sample` or skipped files."""
-    covers_datasets = view.event_count == sum(view.dataset_sizes.values()) and not view.info.skipped_files
-    return view.status == Status.COMPLETE and covers_datasets
+    covers_datasets = view.event_count == sum(view.opened_sizes.values()) and not view.info.skipped_files
+    return view.status == Status.COMPLETE and covers_datasets and not view.info.unopened_file_count
 
 
 def format_status(view: View) -> str:
-    dataset_event_count = sum(view.dataset_sizes.values())
+    dataset_event_count = sum(view.opened_sizes.values())
     causes = [] if view.status in (Status.COMPLETE, Status.INCOMPLETE) else [str(view.status)]
-    if view.total_event_count < dataset_event_count:
+    if view.total_event_count < dataset_event_count or view.info.unopened_file_count:
         options = view.info.options
         causes += [
             f"{name}={value}" for name in ("max_events", "fraction", "sample") if (value := getattr(options, name))
         ]
+    causes += [f"{count:,} files were not opened"] if (count := view.info.unopened_file_count) else []
     causes += ["files were skipped"] if view.info.skipped_files else []
     causes += [MIXED_CODE_NOTE] if view.info.is_mixed else []
     status = str(view.status) if is_complete(view) or view.status == Status.INCOMPLETE else "partial"
@@ -71,7 +72,7 @@ def summarize_view(view: View) -> dict[str, str | int]:
         "is_mixed": view.info.is_mixed,
         "event_count": view.event_count,
         "total_event_count": view.total_event_count,
-        "dataset_event_count": sum(view.dataset_sizes.values()),
+        "dataset_event_count": sum(view.opened_sizes.values()),
         "description": format_status(view),
     }
 

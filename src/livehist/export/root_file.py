@@ -185,8 +185,11 @@ def write_root_file(view: View, path: Path) -> None:
                 table_writer.write_table(name, value)
             else:
                 file[name] = format_json(value)
-        counts = {"event_counts_by_dataset": view.event_counts_by_dataset, "dataset_sizes": view.dataset_sizes}
-        summary = summarize_view(view) | counts | {"skipped_files": view.info.skipped_files}
+        counts = {
+            "event_counts_by_dataset": view.event_counts_by_dataset,
+            "dataset_sizes": None if view.info.unopened_file_count else view.dataset_sizes,
+        }
+        summary: dict[str, Any] = summarize_view(view) | counts | {"skipped_files": view.info.skipped_files}
         summary |= {"coverage_by_version": view.coverage_by_version} if view.info.is_mixed else {}
         file[f"{METADATA_DIRECTORY}/summary"] = format_json(summary)
         _write_ranges(file, "coverage", EventRange._fields, view.coverage)

@@ -80,11 +80,12 @@ class DeleteDataset(Mutation):
 class ResolveFiles(Message):
     """Scan like `RegisterDataset`, with the same payload and answer, but only for use in a `Submit` to this leader.
 
-    The response's payload is an encoded `Resolution`.
+    The response's payload is an encoded `Resolution`. Files after the first `max_events` events may be left out.
     """
 
     name: str
     skips_unreadable: bool = False
+    max_events: int | None = None
 
 
 class Resolution(Struct):
@@ -95,6 +96,7 @@ class Resolution(Struct):
 
     file_indexes: list[list[int]]
     problems: list[str]
+    unopened_file_count: int = 0
 
 
 class CheckFiles(Message):

@@ -250,6 +250,7 @@ class DatasetInfo(Struct, frozen=True):
     friend_byte_counts: dict[str, int] = {}
     unavailable_file_count: int = 0
     unavailable_event_count: int = 0
+    unopened_file_count: int = 0  # Unregistered files that `max_events` has not needed. The other counts lack them.
 
     def list_producer_ids(self) -> tuple[str, ...]:
         """Return the queries that wrote files of the manifest."""

@@ -236,6 +236,10 @@ class QueryInfo(Struct, frozen=True):
         return bool(self.earlier_versions)
 
     @property
+    def unopened_file_count(self) -> int:
+        return sum(item.unopened_file_count for item in self.datasets)
+
+    @property
     def sort_key(self) -> tuple[float, str]:
         return self.submitted_at, self.id
 

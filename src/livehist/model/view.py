@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from pyroaring import BitMap
 
+from livehist.errors import InvalidRequestError
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.entries import SharedFiles
 from livehist.model.html import format_table
@@ -238,10 +239,20 @@ class View:
     @property
     def dataset_sizes(self) -> dict[str, int]:
         """The event count of each whole data set, including the events that a limit or `sample` left out."""
+        if names := [item.name for item in self.info.datasets if item.unopened_file_count]:
+            raise InvalidRequestError(
+                f"the size of data set {names[0]!r} is unknown, since max_events has not needed all its files; "
+                "register it, or use fraction"
+            )
+        return self.opened_sizes
+
+    @property
+    def opened_sizes(self) -> dict[str, int]:
+        """Like `dataset_sizes`, but without the unregistered files that `max_events` has left unopened."""
         return dict(self._plan.dataset_sizes)
 
     def _repr_html_(self) -> str:
-        counts = [(name, self.event_counts_by_dataset[name][0], size) for name, size in self.dataset_sizes.items()]
+        counts = [(name, self.event_counts_by_dataset[name][0], size) for name, size in self.opened_sizes.items()]
         outputs = self.outputs if isinstance(self.outputs, Mapping) else {"": self.outputs}
         return (
             self.info._repr_html_()

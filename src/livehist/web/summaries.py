@@ -79,7 +79,8 @@ def summarize_view(view: View, events_per_second: float | None) -> dict[str, Any
         "elapsed_seconds": max(0.0, info.committed_at - info.submitted_at),
         "age_seconds": max(0.0, time.time() - info.committed_at),
         "stall_timeout": max(STALL_TIMEOUT_SECONDS, 2 * info.options.view_interval),
-        "datasets": [(name, view.event_counts_by_dataset[name][0], size) for name, size in view.dataset_sizes.items()],
+        "datasets": [(name, view.event_counts_by_dataset[name][0], size) for name, size in view.opened_sizes.items()],
+        "unopened_file_count": info.unopened_file_count,
         "sites": sorted(info.event_count_by_site.items()),
         "missing": summarize_ranges(view.missing),
     }

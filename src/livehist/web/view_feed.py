@@ -177,16 +177,16 @@ class ViewFeed(Feed):
 
     def _publish_view(self, view: View, slices: list[Slice], totals: OutputsByPath) -> None:
         outputs = flatten_outputs(view.outputs)
-        scaled = {
-            path: item for path, item in flatten_outputs(view.scaled_outputs).items() if item is not outputs[path]
-        }
+        is_scalable = not view.info.unopened_file_count
+        scaled_outputs = flatten_outputs(view.scaled_outputs) if is_scalable else {}
+        scaled = {path: item for path, item in scaled_outputs.items() if item is not outputs[path]}
         summary = summarize_view(view, self._rate_estimator.update_rate(view.info, self._timeline[1]))
         self._view, self._published_requests = view, {item.request for item in slices}
-        is_whole, settings = view.event_count == sum(view.dataset_sizes.values()), self._subscription.normalization
-        estimates = outputs if is_whole else scaled
+        is_whole, settings = view.event_count == sum(view.opened_sizes.values()), self._subscription.normalization
+        estimates = scaled if is_scalable and not is_whole else outputs
         rows = None if settings is None else self._catalog.normalizer.compute_factors(settings, estimates)
         factors = None if rows is None else {name: factor for name, (_, factor) in rows.items()}
-        scaling = Scaling(self._catalog, None if is_whole else ProcessScaler(view), factors)
+        scaling = Scaling(self._catalog, ProcessScaler(view) if is_scalable and not is_whole else None, factors)
         messages = [item.build_message(outputs, scaled, totals, scaling) for item in slices]
         self._publish_message("view", {"summary": summary | {"normalization": rows}, "slices": messages})
 

@@ -8,6 +8,10 @@ const COVERAGE_TOLERANCE = 0.002; // `sample` and `fraction` round to whole even
 /** Return the caption of a plot or table whose series or columns are `parts`. */
 export function describeCoverage(summary, parts, isExact) {
   const totalCount = summary.datasets.reduce((sum, [, , size]) => sum + size, 0);
+  if (summary.unopened_file_count) {
+    const fileCount = formatCount(summary.unopened_file_count);
+    return `Unscaled: the first ${formatCount(summary.event_count)} events. ${fileCount} files were not opened.`;
+  }
   if (summary.event_count === totalCount) return `All ${formatCount(totalCount)} events.`;
   const coverage = `${formatPercent(summary.event_count, totalCount)} of ${formatCount(totalCount)} events`;
   const absentNames = summary.datasets.filter(([, count, size]) => size && !count).map(([name]) => name);
