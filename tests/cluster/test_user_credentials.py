@@ -5,12 +5,15 @@ import io
 import os
 import time
 from pathlib import Path
+from unittest import mock
 
 import psutil
 import pytest
 
 import livehist
+from livehist.client.connection import LeaderConnection
 from livehist.errors import AuthenticationError
+from livehist.model.credentials import ForwardCredential
 from livehist.system.durable_files import write_private_file
 from tests.cluster.pool_processes import PoolProcesses
 from tests.cluster.test_catalog import write_events
@@ -202,3 +205,42 @@ def test_query_says_that_it_waits_for_a_credential_and_continues_with_the_next(s
                 wait_until(lambda: any(expected in item.reason for item in query.list_unreadable_ranges()))  # noqa: B023
         with log_in(cluster, "alice", storage.create_token("alice")) as client:
             assert client.get_query(query_id).result(120).outputs == [1]
+
+
+def test_reuse_cached_steps_and_skims_give_another_user_nothing(storage, log_in):
+    @livehist.cached
+    def double_values(values):
+        return 2 * values
+
+    def list_doubled(events):
+        return double_values(events.x).tolist()
+
+    with start_cluster(storage) as cluster:
+        with log_in(cluster, "alice", storage.create_token("alice")) as alice:
+            alice.register_dataset("private", "alice/0.root")
+            for expected_count in (0, 1):
+                view = alice.submit(list_doubled, "private", reuse=True).result(120)
+                assert (view.outputs, view.info.reused_event_count) == ([2], expected_count)
+            alice.submit(lambda events: livehist.Snapshot({"x": events.x}, "skim"), "private").result(120)
+        with log_in(cluster, "bob", storage.create_token("bob")) as bob:
+            with pytest.raises(livehist.IncompleteResultError, match="permission denied") as error:
+                bob.submit(list_doubled, "private", reuse=True, unavailable_timeout=0).result(120)
+            assert error.value.view.event_count == 0
+            with pytest.raises(livehist.LivehistError, match="alice/skim"):
+                list_values(bob, "alice/skim")
+        with log_in(cluster, "alice", "") as alice:
+            alice.share_dataset("skim", "bob")
+        with log_in(cluster, "bob", "") as bob:
+            assert list_values(bob, "alice/skim") == [1]
+
+
+def test_cluster_without_such_a_root_gets_no_credential(tmp_path, monkeypatch):
+    monkeypatch.setenv("BEARER_TOKEN", "secret")
+    write_events(tmp_path / "data/0.root", [1])
+    with livehist.LocalCluster({"site": tmp_path / "data"}, 1) as cluster:
+        client = cluster.connect()
+        with mock.patch.object(LeaderConnection, "call", autospec=True, side_effect=LeaderConnection.call) as call:
+            assert list_values(client, "0.root") == list_values(client, "0.root") == [1]
+    assert [item.args[1] for item in call.call_args_list if isinstance(item.args[1], ForwardCredential)] == [
+        ForwardCredential()
+    ]
