@@ -237,10 +237,8 @@ def test_reuse_cached_steps_and_skims_give_another_user_nothing(storage, log_in)
 def test_cluster_without_such_a_root_gets_no_credential(tmp_path, monkeypatch):
     monkeypatch.setenv("BEARER_TOKEN", "secret")
     write_events(tmp_path / "data/0.root", [1])
-    with livehist.LocalCluster({"site": tmp_path / "data"}, 1) as cluster:
-        client = cluster.connect()
-        with mock.patch.object(LeaderConnection, "call", autospec=True, side_effect=LeaderConnection.call) as call:
-            assert list_values(client, "0.root") == list_values(client, "0.root") == [1]
-    assert [item.args[1] for item in call.call_args_list if isinstance(item.args[1], ForwardCredential)] == [
-        ForwardCredential()
-    ]
+    spy = mock.patch.object(LeaderConnection, "call", autospec=True, side_effect=LeaderConnection.call)
+    with livehist.LocalCluster({"site": tmp_path / "data"}, 1) as cluster, spy as call:
+        assert list_values(cluster.connect(), "0.root") == [1]
+    requests = [item.args[1] for item in call.call_args_list if isinstance(item.args[1], ForwardCredential)]
+    assert requests and not any(request.credential for request in requests)

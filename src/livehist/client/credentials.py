@@ -31,7 +31,7 @@ from livehist.transport.interface import Response
 FORWARDING_VARIABLE = "LIVEHIST_FORWARD_CREDENTIALS"
 POLL_INTERVAL_SECONDS = 1.0
 RESEND_INTERVAL_SECONDS = 5.0  # All masters may have restarted.
-DEMAND_CACHE_SECONDS = 60.0  # A cluster that needs no credential is asked again after this long.
+INQUIRY_INTERVAL_SECONDS = 10.0  # For a cluster that needs no credential.
 
 _READING_TYPES = (
     messages.CheckFiles,
@@ -95,8 +95,12 @@ class ForwardingConnection(LeaderConnection):
         super().__init__(settings, reconnect_timeout)
         self._closed = threading.Event()
         self._renewer: threading.Thread | None = None
-        self._is_needed, self._unneeded_until = False, -math.inf
+        self._is_needed: bool | None = None  # The cluster's last answer. No secret goes to it before it needs one.
         self._sent_credential, self._sent_at, self._work_started_at = StorageCredential(), -math.inf, -math.inf
+
+    def open(self) -> None:
+        super().open()
+        self._start_renewer()  # A first submission then need not wait for the answer.
 
     def close(self) -> None:
         self._closed.set()
@@ -106,27 +110,23 @@ class ForwardingConnection(LeaderConnection):
         self, message: Message, payload: Sequence[Buffer] = (), *, wait_seconds: float = 0.0, deadline: float = math.inf
     ) -> Response:
         is_resumption = isinstance(message, messages.ControlQuery) and message.action == "resume"
-        starts_work = is_resumption or isinstance(message, _READING_TYPES)
-        is_relevant = starts_work or isinstance(message, messages.GetView | messages.ListQueries)
-        if is_relevant and time.monotonic() >= self._unneeded_until and _may_have_credential():
-            if starts_work and self._check_demand(deadline):
+        if self._start_renewer() and (is_resumption or isinstance(message, _READING_TYPES)):
+            if self._is_needed is None:
+                self._send_credential(ForwardCredential(), deadline)
+            if self._is_needed:
                 self._forward_for_work(deadline)
-            if self._renewer is None or not self._renewer.is_alive():
-                self._renewer = threading.Thread(target=self._forward_renewals, name="livehist-credential", daemon=True)
-                self._renewer.start()
         return super().call(message, payload, wait_seconds=wait_seconds, deadline=deadline)
 
-    def _check_demand(self, deadline: float) -> bool:
-        """No secret goes to a cluster before it has said that it needs one."""
-        if not self._is_needed and time.monotonic() >= self._unneeded_until:
-            self._send_credential(ForwardCredential(), deadline)
-        return self._is_needed
+    def _start_renewer(self) -> bool:
+        """Return whether the user has had a credential. A forked process lacks the thread, and starts its own."""
+        if not (self._renewer and self._renewer.is_alive()) and _may_have_credential():
+            self._renewer = threading.Thread(target=self._forward_renewals, name="livehist-credential", daemon=True)
+            self._renewer.start()
+        return self._renewer is not None
 
     def _send_credential(self, request: ForwardCredential, deadline: float) -> None:
         self._is_needed = super().call(request, deadline=deadline).get_message(CredentialReceipt).is_needed
-        if not self._is_needed:
-            self._unneeded_until = time.monotonic() + DEMAND_CACHE_SECONDS
-        elif request.credential:
+        if self._is_needed and request.credential:
             self._sent_credential, self._sent_at = request.credential, time.monotonic()
 
     def _forward_for_work(self, deadline: float) -> None:
@@ -140,9 +140,11 @@ class ForwardingConnection(LeaderConnection):
             self._work_started_at = time.monotonic()
 
     def _forward_renewals(self) -> None:
-        while time.monotonic() >= self._unneeded_until and not self._closed.is_set():
+        while not self._closed.is_set():
             with contextlib.suppress(LivehistError):
-                if self._check_demand(math.inf):
+                if not self._is_needed:
+                    self._send_credential(ForwardCredential(), math.inf)
+                if self._is_needed:
                     credential, previous = discover_credential(), self._sent_credential
                     is_being_rewritten = (previous.token and not credential.token) or (
                         previous.proxy and not credential.proxy
@@ -151,4 +153,4 @@ class ForwardingConnection(LeaderConnection):
                     if credential != previous or time.monotonic() >= self._sent_at + RESEND_INTERVAL_SECONDS:
                         replaces = bool(previous) and credential != previous
                         self._send_credential(ForwardCredential(credential, replaces=replaces), math.inf)
-            self._closed.wait(POLL_INTERVAL_SECONDS)
+            self._closed.wait(INQUIRY_INTERVAL_SECONDS if self._is_needed is False else POLL_INTERVAL_SECONDS)
