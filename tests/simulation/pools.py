@@ -45,6 +45,7 @@ class PoolWorld(World):
         super().__init__(scenario, write_trace)
         self.hosts, self.pool_random = _HostsByAddress(self.hosts), Random(f"pool {scenario.seed}")
         self.address_by_job = {}
+        self.sole_site_files = set()  # The names of those that a job wrote while no other site was attached.
         self.links = set()  # (job, the node to which it has sent a one-way message)
         for host in self.list_hosts("worker"):
             if host.root_names == self.hosts[host.site].root_names and self.pool_random.random() < 0.8:
@@ -96,9 +97,15 @@ class PoolCluster(cluster.Cluster):
         if host.store is not None:
             replicator = Replicator(address, network, host.derived_node._directory)
             host.derived_node._storage = DerivedStorage(
-                host.store, functools.partial(replicator.move_file, host.store, len(self._world.scenario.sites) > 1)
+                host.store, functools.partial(self._move_file, replicator, host)
             )
         return server
+
+    async def _move_file(self, replicator, host, file, user):
+        file = await replicator.move_file(host.store, len(self._world.scenario.sites) > 1, file, user)
+        if all(len(cluster.get_parent(leader).children) <= 1 for leader in self.list_leaders()):
+            self._world.sole_site_files.add(file.name)
+        return file
 
     async def preempt_job(self, host):
         world, random = self._world, self._world.pool_random
@@ -143,14 +150,12 @@ def use_pools(monkeypatch):
         return leaks
 
     def check_copies(checker, files, expected_ranges, subject):
-        """The only site that remains may have only one store. The leader adds the other copies once it can."""
-        world = checker._world
-        if sum(not host.is_destroyed for host in world.list_hosts("submaster")) <= 1:
-            holders_by_name = {file.name: checker._holders_by_name[file.name] | {"absent"} for file in files}
-            files = [msgspec.structs.replace(file, replicas=(*file.replicas, "absent")) for file in files]
-            with patch.dict(checker._holders_by_name, holders_by_name):
-                return check_files(checker, files, expected_ranges, subject)
-        return check_files(checker, files, expected_ranges, subject)
+        """The only attached site may have only one store. The leader adds the other copies once it can."""
+        names = checker._world.sole_site_files.intersection(file.name for file in files)
+        holders_by_name = {name: checker._holders_by_name[name] | {"absent"} for name in names}
+        files = [msgspec.structs.replace(file, replicas=(*file.replicas, "absent")) for file in files]
+        with patch.dict(checker._holders_by_name, holders_by_name):
+            check_files(checker, files, expected_ranges, subject)
 
     check_files = derived_checks.DerivedChecker._check_files
     monkeypatch.setattr(derived_checks.DerivedChecker, "_check_files", check_copies)
