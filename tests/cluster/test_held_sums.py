@@ -44,14 +44,14 @@ def test_result_equals_the_local_one(tmp_path, fault):
         for entries in np.arange(CHUNK_SIZE * CHUNK_COUNT).reshape(-1, CHUNK_SIZE):
             tree.extend({"x": entries})
     with livehist.LocalCluster({"site": tmp_path}, workers_per_site=2, slots_per_worker=2) as cluster:
-        query = cluster.connect().submit(fill_outputs, "a.root", chunk_size=CHUNK_SIZE)
+        query = cluster.connect().submit(fill_outputs, "a.root", chunk_size=CHUNK_SIZE, view_interval=2)
         has_had_fault = False
         for view in query.iter_views():
             if view.event_count:
                 check_coverage(view)
             if view.event_count > CHUNK_SIZE * CHUNK_COUNT // 10 and not has_had_fault:
                 has_had_fault = True
-                time.sleep(0.6)
+                time.sleep(1.2)
                 if fault == "stop":
                     query.stop()
                 for executor in list_busy_executors(cluster) if fault == "kill" else ():
