@@ -12,6 +12,7 @@ from random import Random
 from typing import NamedTuple
 from unittest.mock import Mock, patch
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from benchmarks.fault_injection import SLOWDOWN_FACTOR
@@ -63,7 +64,8 @@ class Workload:
     The last `slow_worker_count` workers are 20 times slower. A slow disk has a twentieth of the rate that a slot needs.
     `is_round_robin` gives every disk the same number of first replicas. `throttled_fraction` of the workers run at
     `throttled_speed`, and the last site's at `last_site_speed`. With `is_serving_slowed`, a worker's speed also applies
-    to its file service, as when its hypervisor takes the time.
+    to its file service, as when its hypervisor takes the time. With `servers_per_site`, the files are on storage
+    servers that all workers of a site read, and the last server has `last_server_speed`.
     """
 
     workers_per_site: int = 10
@@ -84,6 +86,8 @@ class Workload:
     throttled_speed: float = 0.25
     last_site_speed: float = 1.0
     is_serving_slowed: bool = False
+    servers_per_site: int = 0
+    last_server_speed: float = 1.0
 
 
 class Analysis(NamedTuple):
@@ -150,12 +154,17 @@ class Model:
         factor = self.factor_by_file[chunk.file.name] if analysis.has_file_factors else 1.0
         return (chunk.stop - chunk.start) * analysis.seconds_per_event * factor
 
+    def find_source(self, root):
+        """Return the worker that serves `root` to those that cannot read it."""
+        return self.workers.get(root) or next(host for host in self.workers.values() if root in host.root_names)
+
     def start_read(self, reader, root, byte_count):
         """Return the time at which the bytes arrive. A read of none only checks a file whose columns are cached."""
-        source = self.workers[root]
         time = self.occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
-        if source is reader:
+        if root in reader.root_names:
             return time
+        source = self.find_source(root)
+        root = source.name
         seconds = FILE_SERVICE_CALL_SECONDS + byte_count / FILE_SERVICE_BYTES_PER_SECOND
         source_seconds, reader_seconds = (seconds / self.serving_speed_by_worker[name] for name in (root, reader.name))
         self.transfer_seconds_by_worker.update({root: source_seconds, reader.name: reader_seconds})
@@ -188,7 +197,22 @@ def _build_model(workload, seed):
     model.disk_rates = dict.fromkeys(model.workers, workload.disk_bytes_per_second)
     if workload.has_slow_disk:
         model.disk_rates[max(model.workers)] = workload.bytes_per_chunk / workload.chunk_seconds / SLOWDOWN_FACTOR
+    if workload.servers_per_site:
+        _move_files_to_servers(model, workload)
     return model
+
+
+def _move_files_to_servers(model, workload):
+    names = {site: [f"{site}d{index}" for index in range(workload.servers_per_site)] for site in model.sites}
+    server_by_worker = {}
+    for index, host in enumerate(model.workers.values()):
+        host.root_names[:], server_by_worker[host.name] = (
+            names[host.site],
+            names[host.site][index % workload.servers_per_site],
+        )
+    model.files = [replace(file, replicas=tuple(map(server_by_worker.get, file.replicas))) for file in model.files]
+    model.disk_rates = dict.fromkeys(server_by_worker.values(), workload.disk_bytes_per_second)
+    model.disk_rates[max(model.disk_rates)] *= workload.last_server_speed
 
 
 def _place_files(workload, workers, rng):
@@ -250,7 +274,7 @@ class ModelledExecutors(TimedExecutors):
         division = None
         while division is None and (chunk := await self.start_next_chunk(run)):
             [root] = chunk.file.replicas
-            if not model.workers[root].process.is_alive:
+            if not model.find_source(root).process.is_alive:
                 return RunResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
             read_seconds = self._start_read(job, chunk)
             run.read_interval = get_time(), get_time() + read_seconds
@@ -292,7 +316,7 @@ class ModelledExecutors(TimedExecutors):
             analysis = self._model.analysis_by_query[job.query_id]
             columns = (analysis, chunk.file.name, chunk.start)
             byte_count = 0 if columns in self._cached_columns else (chunk.stop - chunk.start) * analysis.bytes_per_event
-            if key[-1] != self._host.name:
+            if key[-1] not in self._host.root_names:
                 self._cached_columns.add(columns)
             self._arrival_times[key] = self._model.start_read(self._host, key[-1], byte_count)
         return max(0.0, self._arrival_times[key] - self._host.process.time())

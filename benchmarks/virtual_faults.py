@@ -68,6 +68,9 @@ WORKLOADS = {
     "scan-half-replicated": replace(SCAN, throttled_fraction=0.05, replica_fraction=0.5),
     "scan-slow-site": replace(SCAN, last_site_speed=0.7),
     "scan-slow-disk": replace(SCAN, has_slow_disk=True),
+    "scan-servers": replace(SCAN, servers_per_site=2),
+    "scan-slow-server": replace(SCAN, servers_per_site=2, last_server_speed=0.1),
+    "scan-very-slow-server": replace(SCAN, servers_per_site=2, last_server_speed=0.03),
     "scan-480": replace(SCAN, workers_per_site=80, file_count=16_000, chunk_seconds=3.6, bytes_per_chunk=500_000_000),
 }
 

@@ -25,3 +25,11 @@ def test_slow_worker_processes_its_unreplicated_files_if_sending_them_costs_more
 @pytest.mark.parametrize("seed", [2, 3])
 def test_worker_with_a_busy_file_service_takes_back_the_chunks_that_wait_for_it(seed):
     assert simulate_query(SHORT_SCAN, seed, inject_fault=occupy_file_service).seconds < BUSY_SOURCE_SECONDS / 3
+
+
+@pytest.mark.parametrize("last_server_speed", [0.03, 0.005])
+def test_replicas_relieve_a_slow_storage_server(last_server_speed):
+    """The server could deliver its half of the site's files in 3 or 20 times the ideal time."""
+    workload = replace(SMALL_SCAN, workers_per_site=4, servers_per_site=2, last_server_speed=last_server_speed)
+    outcome = simulate_query(workload, seed=0)
+    assert outcome.seconds < 1.6 * outcome.ideal_seconds

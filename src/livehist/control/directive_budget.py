@@ -41,6 +41,14 @@ class DirectiveBudget:
         while self._charges and self._charges[0][0] <= sequence:
             self._byte_count -= self._charges.popleft()[1]
 
+    def select_built_chunks(self, sequence: int, chunks: list[Chunk]) -> list[Chunk]:
+        """Like `select_chunks`. Chunks without friends and selected entries are similar, so only one is encoded."""
+        is_uniform = not any(chunk.file.friends or chunk.file.entries for chunk in chunks)
+        if is_uniform and (byte_count := len(encode(chunks[0])) * len(chunks)) <= self.max_assignment_bytes:
+            self.charge_bytes(sequence, byte_count)
+            return chunks
+        return self.select_chunks(sequence, range(len(chunks)), lambda indexes: [chunks[index] for index in indexes])
+
     def select_chunks(
         self, sequence: int, indexes: Sequence[int], build_chunks: Callable[[Sequence[int]], list[Chunk]]
     ) -> list[Chunk]:

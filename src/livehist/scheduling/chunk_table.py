@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import BitMap
 
 from livehist.model.chunks import Chunk
-from livehist.model.subchunks import PLAN_INDEX_MASK, get_depth, get_shares, to_bitmap
+from livehist.model.subchunks import PLAN_INDEX_MASK, get_shares, to_bitmap
 from livehist.scheduling import constants
 
 MAX_EXAMINED_CHUNKS = 4096  # Chunk indexes are in shuffled order, so this many represent any larger set.
@@ -39,9 +39,10 @@ class ChunkTable:
 
     def add_chunks(self, chunks: Sequence[Chunk], cost_factors: Mapping[str, float]) -> None:
         self._has_factors |= bool(cost_factors)
+        indexes = np.array([chunk.index for chunk in chunks], np.uint32)
         self._set_rows(
-            np.array([chunk.index & PLAN_INDEX_MASK for chunk in chunks], np.int64),
-            [(chunk.stop - chunk.start) << get_depth(chunk.index) for chunk in chunks],
+            indexes & PLAN_INDEX_MASK,
+            np.divide([chunk.stop - chunk.start for chunk in chunks], get_shares(indexes)),
             [cost_factors.get(chunk.file.name, 1.0) for chunk in chunks] if cost_factors else 1.0,
             [zlib.crc32(chunk.file.fingerprint) for chunk in chunks],
         )

@@ -25,6 +25,7 @@ MAX_CHUNK_COST = 40  # Sums over more chunks are sampled.
 BACKLOGS_PER_COST = 25
 MAX_SAMPLED_BACKLOGS = 40  # Per child.
 CHILDREN_PER_INTERVAL = 25
+CONCENTRATED_DELAY_SECONDS = 15.0
 TURN_PLAN_SECONDS = 4.0
 MAX_URGENCY_FACTOR = 30.0  # Between the waits of any two due jobs.
 BUSY_SECONDS = 0.5  # A job with less work per slot counts as a fraction of a job in the load of a child.
@@ -81,18 +82,23 @@ class Planner(Generic[J]):
         """Whether a job may be planned between ticks, at the expense of the next two."""
         return self._budget > -2 * BUDGET_PER_TICK
 
-    def iter_due_jobs(self, now: float) -> Iterator[J]:
+    def iter_due_jobs(self, now: float, is_full: bool = False) -> Iterator[J]:
         """Yield the jobs to plan in this tick. If too many are due, those with a high priority wait less.
 
-        While every worker has many jobs, none can become idle, so optional plans of long jobs are rare.
+        While every worker has many jobs, none can become idle, so optional plans of long jobs are rare. So
+        are those of concentrated jobs while the site `is_full`.
         """
         interval = constants.MAX_PLAN_INTERVAL_SECONDS
         saturation = min(map(len, self._backlogs.values()), default=0) / constants.SATURATED_JOB_COUNT
         allows_optional = self._is_cross_site or saturation <= 1 or now >= self._planned_at + interval * saturation
+        optional_due_at = now - CONCENTRATED_DELAY_SECONDS * is_full
         urgencies = {
             job: (now - due_at + interval) * self._compute_urgency_factor(job)
             for job, due_at in self._due_times.items()
-            if due_at <= now and (allows_optional or job in self._requested_jobs or job.is_short)
+            if due_at <= now
+            if (allows_optional and (due_at <= optional_due_at or not job.is_concentrated))
+            or job in self._requested_jobs
+            or job.is_short
         }
         # The first plans of a burst of jobs must not leave the others without any for long.
         self._budget = min(0, max(self._budget, -MAX_DEBT_TICKS * BUDGET_PER_TICK)) + BUDGET_PER_TICK

@@ -44,7 +44,8 @@ class RootRotation:
             if selected and count - len(selected) <= min_length:
                 return selected
             if len(chunks := remaining & chunks_by_root[root]) > min_length:
-                selected |= chunks[: min(packet_length, count - len(selected) + min_length)]
-                remaining -= selected
+                length = min(packet_length, count - len(selected) + min_length)
+                selected |= (chunks := chunks[:length] if len(chunks) > length else chunks)
+                remaining -= chunks
                 self._grant_numbers[root] = self._grant_count = self._grant_count + 1
         return selected | remaining[: count - len(selected)] if len(selected) < count else selected

@@ -27,6 +27,7 @@ from livehist.submaster.site_job import SiteJob
 from livehist.submaster.step_locations import StepLocations
 
 MAX_IDLE_SLOTS_PER_CHUNK = 31
+MAX_IDLE_FRACTION = 0.01  # Of the slots of a site that counts as full.
 
 
 class Packetizer(OutputCollector):
@@ -109,7 +110,7 @@ class Packetizer(OutputCollector):
         self._remove_silent_children(now)
         self._find_starved_workers()
         self._announce_idle_slots()
-        for job in self._planner.iter_due_jobs(now):
+        for job in self._planner.iter_due_jobs(now, self._idle_slot_count < MAX_IDLE_FRACTION * self.slot_count):
             with self.isolate_errors(job.spec.id):
                 self._plan_job(job, now)
         self._review_flushes(now)
@@ -375,7 +376,7 @@ class Packetizer(OutputCollector):
         indexes = [index for index in indexes if index in job.chunks]  # An earlier packet may have returned some.
         if worker.budget.is_exhausted or not indexes:
             return
-        selected = worker.budget.select_chunks(self._sequence, indexes, job.list_chunks)
+        selected = worker.budget.select_built_chunks(self._sequence, job.list_chunks(indexes))
         indexes = indexes[: len(selected)]
         assignment = self.locality.build_assignment(job, worker, indexes, is_relayed)
         assignment.is_speculative = is_speculative

@@ -1,5 +1,6 @@
 """A sub-master's state for one job."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
@@ -125,10 +126,9 @@ class SiteJob(PlannedJob):
     def forget_chunks(self, indexes: BitMap) -> None:
         for chunks in (self.unplaced, self.cross_site, self.contested, self.returning, self.reserved):
             chunks.difference_update(indexes)
-        for index in indexes:
-            for replica in self.chunks.pop(index).file.replicas:
-                if replica in self.chunks_by_root:
-                    self.chunks_by_root[replica].discard(index)
+        replica_lists = {chunk.file.replicas for chunk in map(self.chunks.pop, indexes)}
+        for root in filter(self.chunks_by_root.__contains__, set(itertools.chain(*replica_lists))):
+            self.chunks_by_root[root].difference_update(indexes)
 
     def _apply_division(self, division: Division) -> None:
         super()._apply_division(division)
