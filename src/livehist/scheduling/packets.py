@@ -14,6 +14,7 @@ from livehist.scheduling.job import PlannedJob
 
 MAX_JOBS_PER_WORKER = 16  # Bounds its executors and partials, and the size of its reports.
 MAX_PROBE_COUNT = 8  # Per job and site.
+MAX_CYCLE_SECONDS = 3.0  # In which the site's workers give each withheld job a packet.
 PACKET_TIMEOUT_SECONDS = 3 * constants.PACKET_SECONDS
 
 J = TypeVar("J", bound=PlannedJob)
@@ -83,6 +84,8 @@ class PacketScheduler(Generic[J]):
                 continue
             # A job with a small share gets small packets instead of rare ones, so that its views advance.
             seconds = constants.PACKET_SECONDS / max(1.0, max_priority / job.priority / constants.PREEMPTION_RATIO)
+            if is_oversubscribed:  # With few workers, whole packets for all jobs would take too long.
+                seconds = min(seconds, MAX_CYCLE_SECONDS * len(self._offers) / max(1, len(offers)))
             slot_seconds = max(seconds, job.estimator.run_seconds) * worker.slot_count
             max_weight = slot_seconds / job.estimator.estimate_rate(worker.name)
             if job not in queues or (not is_probe and 2 * queues[job].weight < max_weight):
