@@ -86,6 +86,7 @@ class Workload:
     throttled_speed: float = 0.25
     last_site_speed: float = 1.0
     is_serving_slowed: bool = False
+    file_service_bytes_per_second: float = FILE_SERVICE_BYTES_PER_SECOND
     servers_per_site: int = 0
     last_server_speed: float = 1.0
 
@@ -123,6 +124,7 @@ class Model:
     wan_latency = WAN_LATENCY
     memory_limit_bytes = 10**10
     divides_chunks = False
+    file_service_bytes_per_second = FILE_SERVICE_BYTES_PER_SECOND
 
     def __init__(self, workers_per_site, seed, slot_count=1):
         self.seed = seed
@@ -165,7 +167,7 @@ class Model:
             return time
         source = self.find_source(root)
         root = source.name
-        seconds = FILE_SERVICE_CALL_SECONDS + byte_count / FILE_SERVICE_BYTES_PER_SECOND
+        seconds = FILE_SERVICE_CALL_SECONDS + byte_count / self.file_service_bytes_per_second
         source_seconds, reader_seconds = (seconds / self.serving_speed_by_worker[name] for name in (root, reader.name))
         self.transfer_seconds_by_worker.update({root: source_seconds, reader.name: reader_seconds})
         time = self.occupy_resource(("file service", root), time, source_seconds)
@@ -182,6 +184,7 @@ class Model:
 
 def _build_model(workload, seed):
     model, rng = Model(workload.workers_per_site, seed), Random(seed)
+    model.file_service_bytes_per_second = workload.file_service_bytes_per_second
     model.files = _place_files(workload, list(model.workers.values()), rng)
     model.factor_by_file = {file.name: _draw_factor(rng, workload.cost_sigma) for file in model.files}
     model.speed_by_worker = {
@@ -319,6 +322,8 @@ class ModelledExecutors(TimedExecutors):
             if key[-1] not in self._host.root_names:
                 self._cached_columns.add(columns)
             self._arrival_times[key] = self._model.start_read(self._host, key[-1], byte_count)
+            if key[-1] not in self._host.root_names:
+                self.read_times.record_read(byte_count, self._arrival_times[key] - self._host.process.time())
         return max(0.0, self._arrival_times[key] - self._host.process.time())
 
     async def _use_core(self, run, cpu_seconds):

@@ -48,6 +48,7 @@ SCAN = Workload(  # 33 files per worker with two replicas each. Sending a chunk 
     is_serving_slowed=True,
 )
 UNEVEN = {"site_skew": 0.5, "disk_skew": 0.5, "cost_sigma": 0.7, "speed_sigma": 0.4}
+FAST_NETWORK = {"file_service_bytes_per_second": 900e6, "disk_bytes_per_second": 2e9}
 WORKLOADS = {
     "even": Workload(),
     "uneven-disks": Workload(disk_skew=1.0),
@@ -62,6 +63,11 @@ WORKLOADS = {
     "mixed-heavy": Workload(**UNEVEN, file_count=2000, chunk_seconds=2.0),
     "mixed-large-result": Workload(**UNEVEN, result_bytes=20_000_000),
     "mixed-large-reads": Workload(**UNEVEN, bytes_per_chunk=10_000_000),
+    "mixed-fast-network": Workload(**UNEVEN, **FAST_NETWORK, bytes_per_chunk=10_000_000),
+    "mixed-fast-network-slow-disks": Workload(
+        **UNEVEN, **FAST_NETWORK | {"disk_bytes_per_second": 50e6}, bytes_per_chunk=10_000_000
+    ),
+    "scan-fast-network": replace(SCAN, **FAST_NETWORK, throttled_fraction=0.05, replica_fraction=0.5),
     "scan": SCAN,
     "scan-throttled": replace(SCAN, throttled_fraction=0.05),
     "scan-throttled-small-reads": replace(SCAN, throttled_fraction=0.05, bytes_per_chunk=20_000_000),

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from benchmarks.virtual_cluster import simulate_query
-from benchmarks.virtual_faults import BUSY_SOURCE_SECONDS, SCAN, SHORT_SCAN, occupy_file_service
+from benchmarks.virtual_faults import BUSY_SOURCE_SECONDS, FAST_NETWORK, SCAN, SHORT_SCAN, occupy_file_service
 
 SMALL_SCAN = replace(SCAN, workers_per_site=3, file_count=540, result_bytes=0)
 
@@ -33,3 +33,13 @@ def test_replicas_relieve_a_slow_storage_server(last_server_speed):
     workload = replace(SMALL_SCAN, workers_per_site=4, servers_per_site=2, last_server_speed=last_server_speed)
     outcome = simulate_query(workload, seed=0)
     assert outcome.seconds < 1.6 * outcome.ideal_seconds
+
+
+@pytest.mark.parametrize(("disk_bytes_per_second", "is_shared"), [(2e9, True), (100e6, False)])
+def test_neighbors_share_a_full_worker_once_reads_prove_fast_unless_its_disk_is_the_limit(
+    disk_bytes_per_second, is_shared
+):
+    network = FAST_NETWORK | {"disk_bytes_per_second": disk_bytes_per_second}
+    workload = replace(SMALL_SCAN, **network, file_count=180, replica_fraction=0, is_round_robin=False, disk_skew=2.0)
+    outcome = simulate_query(workload, seed=0)
+    assert (outcome.usage.site_bytes > 0.15 * outcome.byte_count) == is_shared

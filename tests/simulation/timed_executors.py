@@ -7,6 +7,7 @@ from operator import attrgetter
 
 from pyroaring import BitMap
 
+from livehist.scheduling.transfer_cost import ReadTimes
 from livehist.tasks import get_time
 
 
@@ -49,6 +50,7 @@ class TimedExecutors:
     """A subclass implements `compute_result(job, run, servers)`, which returns a `RunResult`."""
 
     def __init__(self):
+        self.read_times = ReadTimes()
         self._runs = {}
         self._lease_deadline = math.inf
 

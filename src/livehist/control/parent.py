@@ -96,6 +96,7 @@ class Parent(ABC, Generic[J]):
         self.children: dict[str, Child] = {}
         self.jobs: dict[str, J] = {}
         self.slot_count = 0
+        self.read_seconds_per_byte = 0.0  # Of all children, as of the last tick.
         self._address = address
         self._sequence = 1  # The number of the directives being prepared.
         self._removal_sequence = 0  # The value of `_sequence` when a silent child was last removed.

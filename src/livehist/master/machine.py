@@ -35,6 +35,7 @@ from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 from livehist.scheduling.replicas import BalancingBudget
 from livehist.scheduling.root_rotation import RootRotation, is_crowded
+from livehist.scheduling.transfer_cost import combine_read_times
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_ATTACH_SECONDS = 4.0
@@ -180,6 +181,9 @@ class MasterMachine(Parent[ClusterJob]):
             if not job.unfinished_count:
                 job.times.record_waiting(WaitReason.FLUSH, max(0.0, now - self._ticked_at))
         self._remove_silent_children(now)
+        self.read_seconds_per_byte = combine_read_times(
+            item.report.read_seconds_per_byte for item in self.children.values()
+        )
         self._started_at = min(self._started_at, now)
         if now >= self._started_at + ADOPTION_SECONDS:
             self._sites_without_report.clear()
@@ -270,7 +274,7 @@ class MasterMachine(Parent[ClusterJob]):
             self._record_stage(job, f"first packet finished at {site.name}")
             job.availability.set_startable(site.name, True)
             is_first = not job.estimator.has_samples
-            job.estimator.add_sample(site.name, site.slot_count, events)
+            job.estimator.add_sample(site.name, site.slot_count, events, self.read_seconds_per_byte)
             if is_first:  # It may only have seemed short.
                 job.priority = min(job.priority, self._priorities.compute_priority(job))
             job.costs.update_costs(job.spec.id, job.estimator)

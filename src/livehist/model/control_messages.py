@@ -46,6 +46,7 @@ class Report(Message):
     executor_job_ids: list[str] = []
     telemetry: list[Telemetry] = []  # A sub-master passes on that of its workers.
     cpu_slowdown: float = 1.0  # Of a worker's daemon, caused by other programs.
+    read_seconds_per_byte: float = 0.0  # See `ReadTimes`. A sub-master combines those of its workers.
     cluster_id: str = ""
     term_token: str = ""
     worker_term_tokens: list[str] = []

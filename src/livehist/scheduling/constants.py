@@ -6,8 +6,8 @@ Bounds on its own memory and CPU time are in the modules that they bound.
 # Estimates. The weight of a chunk is its event count plus CHUNK_OVERHEAD_EVENTS.
 CHUNK_OVERHEAD_EVENTS = 5_000
 DEFAULT_SECONDS_PER_WEIGHT = 2.5e-7  # A scan of a few columns. An underestimate is corrected after one run.
-TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer.
-LINK_TO_TRANSFER_RATIO = 0.4  # Of a byte's time on the link between two sites, at 1 Gbit/s, to that cost.
+TRANSFER_SECONDS_PER_BYTE = 2e-8  # The CPU time at each end of a transfer, until reads prove to be faster.
+LINK_SECONDS_PER_BYTE = 8e-9  # Between two sites.
 TRANSFER_SECONDS_PER_CHUNK = 0.003
 SAMPLE_COUNT = 32
 WORST_COST_FACTOR = 32  # The multiple of its estimate that a chunk may take.

@@ -10,6 +10,7 @@ from livehist.model.job_directives import Estimate
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.subchunks import get_depth
 from livehist.scheduling import constants
+from livehist.scheduling.transfer_cost import MIN_TIMED_BYTES, compute_transfer_cost
 
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
 
@@ -38,10 +39,12 @@ class Estimator:
         self.estimate = self.prior = DEFAULT_ESTIMATE
         self.startup_seconds = constants.WORKER_MOVE_SECONDS
         self.partial_bytes = 0
+        self.could_time_read = False  # No read has been timed yet, and one of its chunks is large enough for that.
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
         self._cross_site_waits = deque([constants.SITE_MOVE_SECONDS], constants.SAMPLE_COUNT)
         self._samples_by_child: dict[str, tuple[float, float]] = {}  # The last two.
-        self._weight, self._service_seconds, self._transfer_seconds = 0, 0.0, 0.0
+        self._weight = self._read_bytes = self._chunk_count = 0
+        self._service_seconds = self._blocked_seconds = 0.0
 
     @property
     def has_samples(self) -> bool:
@@ -58,6 +61,15 @@ class Estimator:
     @property
     def mean_seconds_per_weight(self) -> float:
         return self._service_seconds / self._weight if self._weight else self.prior.seconds_per_weight
+
+    @property
+    def link_seconds_per_weight(self) -> float:
+        """The time on the link between two sites."""
+        ratio = constants.LINK_SECONDS_PER_BYTE / constants.TRANSFER_SECONDS_PER_BYTE
+        if not self._weight:
+            return ratio * self.estimate.transfer_seconds_per_weight
+        seconds = self._read_bytes * constants.LINK_SECONDS_PER_BYTE
+        return (seconds + ratio * self._chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK) / self._weight
 
     @property
     def cross_site_wait_seconds(self) -> float:
@@ -77,7 +89,8 @@ class Estimator:
         if not self._samples:
             self.estimate, self.partial_bytes = prior, self.partial_bytes or prior.partial_bytes
 
-    def add_sample(self, child: str, slot_count: int, events: JobEvents) -> None:
+    def add_sample(self, child: str, slot_count: int, events: JobEvents, read_seconds_per_byte: float = 0.0) -> None:
+        """See `ReadTimes` for `read_seconds_per_byte`."""
         if not events.weight:
             return
         usage = events.usage
@@ -94,13 +107,20 @@ class Estimator:
         self._samples_by_child[child] = (previous, max(seconds, elapsed_seconds / 2) / weight)
         self._weight += events.weight
         self._service_seconds += seconds
-        self._transfer_seconds += usage.read_bytes * constants.TRANSFER_SECONDS_PER_BYTE
-        self._transfer_seconds += usage.chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK
+        self._blocked_seconds += max(0.0, seconds - usage.cpu_seconds + usage.startup_seconds)
+        self._read_bytes += usage.read_bytes
+        self._chunk_count += usage.chunk_count
+        self.could_time_read = not read_seconds_per_byte and self._read_bytes > 4 * MIN_TIMED_BYTES * self._chunk_count
+        # A source's disk is as busy for another node's read as for its own.
+        transfer_seconds = self._read_bytes * compute_transfer_cost(read_seconds_per_byte) + self._blocked_seconds
+        transfer_seconds = min(transfer_seconds, self._read_bytes * constants.TRANSFER_SECONDS_PER_BYTE)
+        transfer_rate = (transfer_seconds + self._chunk_count * constants.TRANSFER_SECONDS_PER_CHUNK) / self._weight
         median = statistics.median_low(self._samples)
         # Every change is sent to all children, so small ones are ignored.
         is_close = math.isclose(median, self.estimate.seconds_per_weight, rel_tol=constants.BALANCE_TOLERANCE)
+        is_close &= 2 * transfer_rate > self.estimate.transfer_seconds_per_weight
         if not (is_close and self.estimate.is_measured):
-            self.estimate = Estimate(median, self._transfer_seconds / self._weight, is_measured=True)
+            self.estimate = Estimate(median, transfer_rate, is_measured=True)
 
     def estimate_slowdown(self, child: str) -> float:
         """Return 1 unless the last two samples of `child` both exceed the estimate by more than their noise."""

@@ -153,7 +153,7 @@ def select_grant(
             4 * constants.SITE_MOVE_SECONDS + job.table.sum_weights(remote) / len(remote) * estimate.seconds_per_weight
         )
         link_count = min(MAX_LINK_COUNT, sum(map(remote.intersect, local_by_site.values())))
-        link_rate = max(estimate.transfer_seconds_per_weight * constants.LINK_TO_TRANSFER_RATIO, 1e-12)
+        link_rate = max(job.estimator.link_seconds_per_weight, 1e-12)
         free_size = max(1, link_count) * seconds / link_rate - job.table.sum_sizes(job.compute_unfinished(site) - local)
         count = int(job.table.get_sizes(indexes).cumsum(dtype=float).searchsorted(free_size)) + (free_size > 0)
         remote = BitMap(indexes[:count].tolist())

@@ -62,7 +62,7 @@ class Placement:
             self._seconds_per_weight = max(self._seconds_per_weight, self._estimate_from_started_chunks())
         self._is_cpu_bound = self._seconds_per_weight > constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight
         if is_cross_site:
-            self._link_seconds_per_weight *= constants.LINK_TO_TRANSFER_RATIO
+            self._link_seconds_per_weight = job.estimator.link_seconds_per_weight
         self._is_cross_site = is_cross_site
         # Whatever slows a machine's executors slows its file service too, so it then gains nothing by serving a chunk.
         self._is_serving_costlier = (
@@ -277,6 +277,12 @@ class Placement:
         transfer_ratio = self._transfer_seconds_per_weight / self._seconds_per_weight
         if self.waiting.intersect(source.local) and not (source.stalled or source.is_slow):
             return 0, min_factor
+        if (
+            job.estimator.could_time_read
+            and not (job.non_local or self._is_cross_site)
+            and transfer_ratio * constants.MIN_COMPUTE_TO_TRANSFER_RATIO > 1
+        ):
+            return 1, min_factor  # Otherwise a cluster that only scans would never learn that its transfers are cheap.
         if self._is_serving_costlier and source.is_responsive and not source.stalled:
             min_factor = transfer_ratio
         if source.is_impaired:

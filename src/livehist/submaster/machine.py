@@ -326,7 +326,9 @@ class SubmasterMachine:
                 self._track_job(job_id, len(job_report.working), now)
         self._unreported_job_ids = {}
         other_job_ids = self._outboxes.keys() - job_reports.keys()
-        return self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
+        report = self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
+        report.read_seconds_per_byte = self.packetizer.read_seconds_per_byte
+        return report
 
     def list_servers_by_root(self) -> dict[str, list[str]]:
         """Return the file services of each storage root."""

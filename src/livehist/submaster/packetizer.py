@@ -21,6 +21,7 @@ from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.planner import Planner, build_candidate
+from livehist.scheduling.transfer_cost import combine_read_times
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.site_job import SiteJob
@@ -109,6 +110,9 @@ class Packetizer(OutputCollector):
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
         self._find_starved_workers()
+        self.read_seconds_per_byte = combine_read_times(
+            item.report.read_seconds_per_byte for item in self.children.values()
+        )
         self._announce_idle_slots()
         for job in self._planner.iter_due_jobs(now, self._idle_slot_count < MAX_IDLE_FRACTION * self.slot_count):
             with self.isolate_errors(job.spec.id):
@@ -140,7 +144,7 @@ class Packetizer(OutputCollector):
             expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
             job.factor_deadline = now + constants.PACKET_SECONDS
-        job.estimator.add_sample(worker.name, worker.slot_count, events)
+        job.estimator.add_sample(worker.name, worker.slot_count, events, self.read_seconds_per_byte)
         if job.apply_cost_factors(worker.name, events.cost_factors):
             self._planner.request_plan(job, now)
         if events.startup_error:

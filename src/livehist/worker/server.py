@@ -218,6 +218,7 @@ class WorkerServer:
                         identity = self._identity_file.identity
                         message.cluster_id, message.term_token = identity.cluster_id, identity.term_token
                         message.cpu_slowdown = self._measure_cpu_slowdown()
+                        message.read_seconds_per_byte = self._executors.read_times.seconds_per_byte
                         message.executor_job_ids = self._executors.list_job_ids()
                         self._recorder.annotate_report(message)
                         self._unanswered_report = self._unanswered_report or message

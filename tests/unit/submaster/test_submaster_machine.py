@@ -165,6 +165,7 @@ def start_oversubscribed_site(monkeypatch, priorities):
 
 
 def test_withheld_jobs_get_chunks_in_proportion_to_their_priorities_and_in_smaller_packets(monkeypatch):
+    monkeypatch.setattr(packets, "MAX_CYCLE_SECONDS", 100.0)
     machine, worker, jobs = start_oversubscribed_site(monkeypatch, [8] * 20 + [4, 0.25])
     packet_sizes = {job_id: [] for job_id in jobs}
     for now in range(1, 400):
@@ -173,6 +174,13 @@ def test_withheld_jobs_get_chunks_in_proportion_to_their_priorities_and_in_small
     shares = [sum(packet_sizes[job_id]) / sum(packet_sizes["0"]) for job_id in ("19", "20", "21")]
     assert shares == pytest.approx([1, 1 / 2, 1 / 32], rel=0.15)
     assert (set(packet_sizes["0"]), set(packet_sizes["21"])) == ({8}, {1})
+
+
+def test_packets_are_short_while_one_worker_serves_many_jobs(monkeypatch):
+    machine, worker, _ = start_oversubscribed_site(monkeypatch, [8] * 5)
+    job_directives = [item for now in range(1, 30) for item in report_queues(machine, worker, {}, now).values()]
+    packet_sizes = [len(packet.chunks) for item in job_directives for packet in item.assignments]
+    assert max(packet_sizes) == 3  # A fifth of the cycle, instead of 8 chunks.
 
 
 @pytest.mark.parametrize(("busy_slot_count", "now", "expected"), [(1, 0.5, False), (0, 0.5, True), (1, 2.5, True)])

@@ -17,7 +17,8 @@ from livehist.model.queries import ChunkFailure, Job, Usage
 from livehist.model.subchunks import ChunkDivision
 
 if TYPE_CHECKING:
-    from livehist.outputs.partial import Partial
+    from livehist.scheduling.transfer_cost import ReadTimes
+from livehist.outputs.partial import Partial
 
 FetchArtifacts = Callable[[list[str]], Awaitable[Mapping[str, bytes]]]
 
@@ -106,6 +107,8 @@ NO_FORECAST = RunForecast()
 
 
 class Executors(Protocol):
+    read_times: ReadTimes
+
     async def execute_run(
         self,
         job: Job,

@@ -143,6 +143,7 @@ class ExecutorPool:
             list(map(os.path.abspath, hidden_paths)),
             user_processes,
         )
+        self.read_times = self._reads.read_times
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)
         self._derived_storage = derived_storage
         self._scratch_directory = Path(scratch_directory).resolve()

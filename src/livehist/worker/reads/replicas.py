@@ -1,8 +1,10 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 
@@ -13,13 +15,16 @@ from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileInde
 from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.remote import fetch_url_index, read_remote_blocks, read_remote_index, read_remote_ranges
 from livehist.file_service.user_processes import UserSession
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
+from livehist.scheduling.transfer_cost import ReadTimes
 from livehist.tasks import run_in_thread_if_large
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.shared_reads import Destination
+
+T = TypeVar("T", Buffer, list[Buffer])
 
 
 @dataclass
@@ -31,32 +36,31 @@ class ServedReplica:
     cached_file: FileRecord  # For the keys of its block ranges in the column cache.
     call_limit: asyncio.Semaphore  # Shared by all files of the storage root.
     requester: Requester
+    read_times: ReadTimes
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
-        async with self.call_limit:
-            return await read_remote_index(
-                self.network, self.address, self.file.replicas[0], self.file, prediction, self.requester
-            )
+        return await self._time_read(read_remote_index, prediction)
 
     async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
-        async with self.call_limit:
-            return await read_remote_blocks(
-                self.network, self.address, self.file.replicas[0], self.file, block_ranges, self.requester
-            )
+        return await self._time_read(read_remote_blocks, block_ranges)
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
+        return await self._time_read(read_remote_ranges, ranges)
+
+    async def _time_read(self, read: Callable[..., Awaitable[T]], selection: object, **options: object) -> T:
         async with self.call_limit:
-            return await read_remote_ranges(
-                self.network, self.address, self.file.replicas[0], self.file, ranges, self.requester
-            )
+            source, started_at = (self.network, self.address, self.file.replicas[0], self.file), time.monotonic()
+            content = await read(*source, selection, self.requester, **options)
+        buffers = content if isinstance(content, list) else [content]
+        self.read_times.record_read(count_bytes(buffers), time.monotonic() - started_at)
+        return content
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
-        offset, source = destination.offset, (self.network, self.address, self.file.replicas[0], self.file)
+        offset = destination.offset
         for ranges in split_ranges(unpack_ranges(extents)):
             region = destination.buffer.map_region(offset, size := sum(size for _, size in ranges))
-            async with self.call_limit:
-                content = await read_remote_ranges(*source, ranges, self.requester, destination=region)
+            content = await self._time_read(read_remote_ranges, ranges, destination=region)
             if len(content) != size:
                 raise ReadError(f"a read of {self.file.name} returned {len(content)} bytes, expected {size}")
             if content is not region:

@@ -33,6 +33,7 @@ from livehist.model.codec import Buffer
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord, ReadHints, StorageRoot, is_url
 from livehist.model.queries import Job, Usage
+from livehist.scheduling.transfer_cost import ReadTimes
 from livehist.system import hung_paths
 from livehist.transport.interface import Network
 from livehist.worker.executors.interface import FetchArtifacts
@@ -100,6 +101,7 @@ class ReadService:
         user_processes: UserProcesses | None = None,
     ) -> None:
         self._user_processes = user_processes
+        self.read_times = ReadTimes()
         self.predictor = ColumnPredictor()
         self.idle_queue = IdleQueue(slot_count)
         self._roots = roots
@@ -288,7 +290,9 @@ class ReadService:
         address = servers[chunk.file.replicas[0]]
         call_limit = self._call_limits.setdefault(chunk.file.replicas[0], asyncio.Semaphore(self._max_calls_per_root))
         first_seen_at = self._first_seen_times.setdefault(job.id, time.monotonic())
-        return ServedReplica(first_seen_at, chunk.file, self._network, address, cached_file, call_limit, requester)
+        return ServedReplica(
+            first_seen_at, chunk.file, self._network, address, cached_file, call_limit, requester, self.read_times
+        )
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
