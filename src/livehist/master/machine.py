@@ -219,7 +219,7 @@ class MasterMachine(Parent[ClusterJob]):
             self._topology.record_site_change()
         self._priorities.slot_count = max(1, self.slot_count)
         self._member_changes.append(MemberChange(child.name, previous, current))
-        if current is None and "" in child.capacity.members:  # The sub-master remains.
+        if current is None and previous and previous.slot_count and "" in child.capacity.members:  # The site remains.
             self._record_failover(child, f"failover: {child.name} lost workers")
 
     def _remove_child(self, child: Child) -> None:
