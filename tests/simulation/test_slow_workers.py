@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from benchmarks.virtual_cluster import simulate_query
+from benchmarks.virtual_cluster import SITE_COUNT, simulate_query
 from benchmarks.virtual_faults import BUSY_SOURCE_SECONDS, FAST_NETWORK, SCAN, SHORT_SCAN, occupy_file_service
 
 SMALL_SCAN = replace(SCAN, workers_per_site=3, file_count=540, result_bytes=0)
@@ -19,7 +19,9 @@ def test_replicas_relieve_slow_machines_without_reads_from_them(changes):
 
 def test_slow_worker_processes_its_unreplicated_files_if_sending_them_costs_more():
     outcome = simulate_query(replace(SMALL_SCAN, file_count=180, throttled_fraction=0.1, replica_fraction=0), seed=0)
-    assert outcome.usage.node_bytes > 0.99 * outcome.byte_count
+    assert (
+        outcome.byte_count - outcome.usage.node_bytes <= SITE_COUNT * SCAN.bytes_per_chunk
+    )  # Each site times one read.
 
 
 @pytest.mark.parametrize("seed", [2, 3])

@@ -39,6 +39,7 @@ from livehist.scheduling.transfer_cost import combine_read_times
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
 MAX_ATTACH_SECONDS = 4.0
+MIN_ABANDONED_WITHOUT_SUCCESS = 5  # Each slot adds one, up to the next number.
 MAX_ABANDONED_WITHOUT_SUCCESS = 20
 MIN_LOG_TIMEOUT_SECONDS = 60.0  # Ending the query discards the outputs that wait for space.
 
@@ -290,7 +291,8 @@ class MasterMachine(Parent[ClusterJob]):
                 job.availability.record_failure(failure, site, job.ledger.owned, now, attempt_seconds)
                 self._planner.request_plan(job, now)
                 crashed_count = len(job.availability.abandoned) - len(job.availability.skipped)
-                if crashed_count >= MAX_ABANDONED_WITHOUT_SUCCESS and not job.has_succeeded:
+                max_count = min(MAX_ABANDONED_WITHOUT_SUCCESS, MIN_ABANDONED_WITHOUT_SUCCESS + self.slot_count)
+                if crashed_count >= max_count and not job.has_succeeded:
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
         if events.failures and is_mostly_skipped(
             job, sum(item.report.busy_slot_count for item in self.children.values())

@@ -49,7 +49,7 @@ def test_site_with_much_time_to_spare_reads_remotely_as_far_as_its_link_allows(o
     for site in (source, target):
         report_queue(site, now=0.1, chunk_bytes=5_000_000)
     source.assigned -= take_recalled_chunks(machine, job, source, now=0.1)
-    report_queue(source, now=0.2)
+    report_queue(source, now=0.2, chunk_bytes=5_000_000)
     assert len(job.compute_unfinished("a")) == own_chunk_count + expected_count
 
 
