@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import hashlib
 import itertools
 import math
 import time
@@ -11,7 +12,7 @@ from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Any
 from weakref import WeakValueDictionary
 
-from cachetools import TTLCache
+from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites
@@ -85,6 +86,7 @@ class Catalog:
         self.url_indexes = UrlIndexes(blobs)
         self.entries = EntryTable()
         self._unregistered_by_blob = TTLCache[str, DatasetInfo](MAX_UNREGISTERED_COUNT, RETENTION_SECONDS)
+        self._unregistered_blobs = LRUCache[tuple[str, str, bytes], str](MAX_UNREGISTERED_COUNT)
         self._blob_bytes_by_user = TTLCache[str, int](math.inf, USAGE_CACHE_SECONDS, get_time)
         self._new_bytes_by_user = Counter[str]()  # Of the file lists since that count.
         self.known_roots: set[str] = set()
@@ -117,8 +119,14 @@ class Catalog:
     async def add_unregistered_dataset(
         self, name: str, user: str, files: Sequence[FileRecord], origin: Origin | None, unopened_file_count: int = 0
     ) -> DatasetInfo:
+        """An unchanged file list keeps its manifest, and with it its plans and the clients' copies."""
+        key = name, user, hashlib.sha256(await run_gil_bound(encode, (files, origin, unopened_file_count))).digest()
+        if known := self._unregistered_by_blob.get(blob := self._unregistered_blobs.get(key, "")):
+            self._unregistered_by_blob[blob] = known  # This restarts its retention.
+            return replace(known, origin=None)
         async with self.manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as stored:
             info = replace(stored, unopened_file_count=unopened_file_count)
+            self._unregistered_blobs[key] = info.manifest_blob
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._new_bytes_by_user[user] += sum_blob_bytes([info.manifest_blob])
         return info

@@ -84,7 +84,7 @@ class Runner:
 
     def __call__(self, fileset: Any, processor_instance: Any, **options: Any) -> Any:
         """Return the output, or (output, metrics) with `savemetrics`. `options` are those of `run`."""
-        result = self._run_fileset(fileset, processor_instance, False, **options)
+        result = self._run_fileset(fileset, processor_instance, lists_items=False, **options)
         if self.use_result_type and result.is_err():
             return result
         fields = result.unwrap() if self.use_result_type else result
@@ -106,22 +106,22 @@ class Runner:
 
         `report_view` receives each live view. The other arguments are those of `submit`.
         """
-        aligns_chunks = bool(self.skipbadfiles)  # The caller can repeat a skipped chunk only if it is a work item.
         return self._run_fileset(
-            fileset, processor_instance, aligns_chunks, treename=treename, report_view=report_view, **options
+            fileset, processor_instance, lists_items=True, treename=treename, report_view=report_view, **options
         )
 
     def _run_fileset(
         self,
         fileset: Any,
         processor_instance: Any,
-        aligns_chunks: bool,
         *,
+        lists_items: bool,
         treename: str | None = None,
         report_view: ReportView | None = None,
         **options: Any,
     ) -> Any:
         inputs = Fileset.parse(fileset, treename)
+        aligns_chunks = lists_items and bool(self.skipbadfiles)  # The caller repeats a skipped chunk as a work item.
         try:
             query = self._submit_fileset(inputs, processor_instance, aligns_chunks, **options)
             view, exception = self._wait_for_result(query, report_view)
@@ -129,12 +129,10 @@ class Runner:
             if self.use_result_type and is_caused_by(error, self._tolerated_classes):
                 return processor.Err(error)
             raise
-        items = inputs.work_items or self._split_datasets(inputs)
-        fields = {
-            "out": view.outputs,
-            "processed": inputs.select_covered_items(items, view.coverage),
-            "exception": exception or 0,
-        }
+        fields = {"out": view.outputs, "processed": set(), "exception": exception or 0}
+        if lists_items:
+            items = inputs.work_items or self._split_datasets(inputs)
+            fields["processed"] = inputs.select_covered_items(items, view.coverage)
         if self.savemetrics:
             fields["metrics"] = query.build_metrics(view)
         return processor.Ok(fields) if self.use_result_type else fields
