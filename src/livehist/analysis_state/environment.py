@@ -37,7 +37,8 @@ MACHINE_VARIABLE = re.compile(
 def _build_base_environment(*inherited_names: str) -> dict[str, str]:
     names = (*_INSTALLATION_VARIABLES, SWITCH_VARIABLE, *inherited_names)
     inherited = {name: os.environ[name] for name in names if name in os.environ}
-    return inherited | build_profile_environment() | {"LANG": "C.UTF-8", "TZ": "UTC"}
+    root_settings = {"ROOTENV_USER_PATH": str(Path(__file__).with_name("root_settings"))}
+    return inherited | build_profile_environment() | root_settings | {"LANG": "C.UTF-8", "TZ": "UTC"}
 
 
 def build_template_environment() -> dict[str, str]:
