@@ -18,3 +18,9 @@ and 6.0 to 6.7 s with `FuturesExecutor`, which starts its processes in each call
 
 coffea passes the processor as a compressed pickle. Loading it in the client replaces the methods of a notebook's class
 with copies that have their own globals, so a second run ignored a changed variable. The executor takes the original from the runner's frame.
+
+## In a real framework
+
+PocketCoffea's own command (8dd1bf1a, unmodified) ran a configuration with three categories, columns and two data sets through
+the executor, with the setup file of the [manual](../docs/user/coffea.md). All 77 outputs matched those of its iterative executor, within
+1e-6 for histograms and 1e-5 for sums. `reuse=True` never hit: the ID of a cut, which is pickled with the processor, differs between processes.

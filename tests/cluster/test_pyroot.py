@@ -1,5 +1,6 @@
 """Analyses that use PyROOT. `make test-root` runs them in an environment that has it."""
 
+import ctypes
 import re
 from pathlib import Path
 
@@ -116,3 +117,14 @@ def test_results_that_cannot_be_summed_are_refused():
     for message, value in value_by_message.items():
         with pytest.raises(OutputError, match=message):
             unwrap_root_result(value, rank=0)
+
+
+def test_crash_attaches_no_debugger(client):
+    def crash(events):
+        ROOT.TH1D("crash", "", 1, 0, 1)
+        ctypes.string_at(8)
+
+    with pytest.raises(livehist.IncompleteResultError):
+        (query := client.submit(crash, "dy")).result()
+    logs = "".join(record.text for record in query.get_logs())
+    assert "segmentation violation" in logs and "stack trace" not in logs
