@@ -86,8 +86,14 @@ class ChunkTable:
 
     def select_affine(self, chunks: BitMap, child: str, weight: float) -> BitMap:
         """Return `chunks` of about `weight` by rendezvous hashing, so that a rerun finds its files cached."""
+        if weight <= 0 or not chunks:
+            return BitMap()
         indexes = np.asarray(chunks.to_array())
-        return BitMap(self.take_prefix(indexes[np.argsort(self._hash_chunks(indexes, child), kind="stable")], weight))
+        indexes = indexes[np.argsort(self._hash_chunks(indexes, child), kind="stable")]
+        weights = self.get_weights(indexes)
+        # The nearest count: rounding up would give one of two equal workers five of eight equal chunks.
+        count = int(np.searchsorted(weights.cumsum(dtype=np.float64) - weights / 2, weight))
+        return to_bitmap(indexes[: max(1, count)])
 
     def _hash_chunks(self, indexes: NDArray[np.uint32], child: str) -> NDArray[np.uint32]:
         return hash_pairs(self._affinity_keys[indexes & PLAN_INDEX_MASK], child)

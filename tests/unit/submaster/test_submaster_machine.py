@@ -278,3 +278,13 @@ def test_workers_learn_how_many_idle_slots_each_chunk_could_use(chunk_count, exp
     grant_chunks(machine, workers, spec, plan.chunks, now=0.0)
     job_directive = workers[0].send_report(JobReport(workers[0].assigned.copy()), now=0.01)
     assert job_directive.idle_slots_per_chunk == expected_count
+
+
+@pytest.mark.parametrize("offset", range(3))
+@pytest.mark.parametrize(("worker_names", "chunk_count"), [("ab", 8), ("abc", 12), ("abcde", 10), ("abcde", 5)])
+def test_similar_chunks_on_shared_storage_are_divided_equally(worker_names, chunk_count, offset):
+    machine, workers = start_site(worker_names, slot_count=2)
+    spec, plan = build_job([["root://server/"]] * chunk_count)
+    chunks = [replace(chunk, stop=100 * ((chunk.index + offset) % 3) + 10) for chunk in plan.chunks]
+    grant_chunks(machine, workers, spec, chunks, 0.0, chunk_seconds=0.7)
+    assert {len(worker.assigned) for worker in workers} == {chunk_count // len(workers)}
