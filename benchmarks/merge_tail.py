@@ -16,7 +16,7 @@ import livehist
 from benchmarks.datasets import DEFAULT_DATA_DIRECTORY, SITES, prepare_dataset
 from benchmarks.process_usage import measure_usage
 from benchmarks.reference import check_outputs
-from benchmarks.uneven.analyses import process_variations
+from benchmarks.uneven.analyses import process_variations, process_variations_200mb
 from benchmarks.workloads import process_typical
 
 
@@ -32,6 +32,7 @@ def fill_every_bin(events, megabytes):
 ANALYSES = {
     "typical": process_typical,
     "22MB": process_variations,
+    "200MB": process_variations_200mb,
     "500MB": functools.partial(fill_every_bin, megabytes=500),
     "2GB": functools.partial(fill_every_bin, megabytes=2000),
 }

@@ -85,5 +85,6 @@ def _list_resources(host):
         resources["runs"] = [
             run for run in server._run_tasks if not run.is_suspended
         ] + server._machine.slots.active_runs
+        resources["sums of shards"] = list(server._outputs._sums)
         resources["queued packets"] = list(server._machine.slots._queues)
     return resources

@@ -20,7 +20,7 @@ from tests.simulation.planted_bugs import acknowledge_batch_before_fsync
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import ROUND_SEEDS, Scenario
 
-SEEDS = [*range(30), *ROUND_SEEDS[:6]]
+SEEDS = [*range(24), *ROUND_SEEDS[:10]]
 ARRAY_LENGTH = 256
 NOMINAL_PART_BYTES = 4_000_000
 
@@ -91,7 +91,11 @@ def stream_outputs(monkeypatch):
 
         monkeypatch.setattr(owner, name, call_and_count)
 
-    count_calls(BatchSender, "_save_draft", lambda _, draft, arrivals: (arrivals and "batch predicted") or None)
+    count_calls(
+        BatchSender,
+        "_save_draft",
+        lambda _, draft, verdicts: (verdicts and f"{type(draft.partials[0]).__name__} predicted") or None,
+    )
     count_calls(BatchSender, "_delete_draft", lambda _, draft: "batch abandoned")
     count_calls(
         BatchSender, "_read_batch", lambda sender, name: name in sender._part_names and "parts read from the log"
@@ -118,7 +122,12 @@ def test_faults_in_mid_stream_leave_totals_exact(monkeypatch, has_short_timeout)
         monkeypatch.setattr("livehist.master.queries.committer.ARRIVAL_CHECK_SECONDS", 0.02)
     outcomes = list(map(run_seed, SEEDS[has_short_timeout::2]))
     assert [(outcome.seed, outcome.error) for outcome in outcomes if outcome.error] == []
-    for label in ("batch predicted", "batch abandoned", "parts read from the log"):
+    for label in (
+        "EncodedPartial predicted",
+        "IncompletePartial predicted",
+        "batch abandoned",
+        "parts read from the log",
+    ):
         assert counts[label], label
     assert counts["last commit abandoned" if has_short_timeout else "last commit prepared"]
 

@@ -1,6 +1,5 @@
 """Sample outputs and merge schedules for the tests of outputs."""
 
-import math
 from collections import Counter
 
 import hist
@@ -10,7 +9,6 @@ from pyroaring import BitMap
 from livehist import Column
 from livehist.merging.handles import EncodedPartial, Part
 from livehist.merging.part_stream import PartStream
-from livehist.outputs.encoding.partial_codec import PartEncoder
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 
@@ -25,9 +23,7 @@ def build_encoded(*contents, handle=None):
     return EncodedPartial.from_parts(handle or Partial(), PartStream(len(parts), parts), parts[0].checksum)
 
 
-def encode_partial(partial, part_bytes=math.inf):
-    encoder = PartEncoder(partial.fields, part_bytes)
-    return build_encoded(*map(encoder.encode_part, range(len(encoder.list_requirements()))), handle=partial)
+encode_partial = EncodedPartial.from_partial
 
 
 async def decode_encoded(encoded):

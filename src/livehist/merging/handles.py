@@ -1,5 +1,6 @@
 """The forms in which a daemon refers to a partial without looking at its outputs."""
 
+import math
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, Self
 
@@ -49,6 +50,12 @@ class EncodedPartial:
     parts: PartStream[Part]
 
     @classmethod
+    def from_partial(cls, partial: Partial, part_bytes: float = math.inf) -> Self:
+        encoder = PartEncoder(partial.fields, part_bytes)
+        parts = [Part.from_content(encoder.encode_part(index)) for index in range(len(encoder.list_requirements()))]
+        return cls.from_parts(partial, PartStream(len(parts), parts), parts[0].checksum)
+
+    @classmethod
     def from_parts(cls, handle: PartialHandle, parts: PartStream[Part], first_checksum: int) -> Self:
         return cls(PartialSummary(handle.coverage, handle.byte_count, handle.entry_count, first_checksum), parts)
 
@@ -69,9 +76,9 @@ class EncodedPartial:
         return sum(count_bytes(part.content) for part in await self.parts.list_parts())
 
     def estimate_bytes(self) -> int:
-        """Like `measure_bytes`, with the estimate `byte_count` for a partial that has several parts."""
-        first_part = self.parts.find_part(0)
-        return max(count_bytes(first_part.content) if first_part else 0, self.byte_count * (self.parts.count > 1))
+        """Like `measure_bytes`, with the estimate `byte_count` while any part is missing."""
+        parts = filter(None, map(self.parts.find_part, range(self.parts.count)))
+        return max(sum(count_bytes(part.content) for part in parts), 0 if self.parts.is_complete else self.byte_count)
 
     async def read_part(self, index: int) -> Part:
         part = await self.parts.get_part(index)

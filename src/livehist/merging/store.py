@@ -83,9 +83,19 @@ class ResultStore:
         await wait_until_complete(handle)
         return _get_decoded(handle)
 
+    async def open_partial(self, owner: str, encoded: EncodedPartial, sum_bytes: int) -> PartialHandle:
+        """Like `decode`, but return as soon as the first part is decoded."""
+        return await self._move_partial(
+            owner, encoded, self._select_member(owner, max(_estimate_cost(encoded), sum_bytes))
+        )
+
     async def merge(self, owner: str, handles: Sequence[PartialHandle]) -> PartialHandle:
         """Return the sum of `handles`. The first must not be used afterwards, unless it is an `EncodedPartial`."""
         return await self.compute(owner, merge_partials, handles)
+
+    async def merge_into_copy(self, owner: str, handles: Sequence[PartialHandle]) -> PartialHandle:
+        """Like `merge`, without changing the first."""
+        return await self.compute(owner, _call_with_copy, handles, merge_partials)
 
     async def compute(
         self, owner: str, function: Callable[..., Partial], handles: Sequence[PartialHandle], *arguments: object

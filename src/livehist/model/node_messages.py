@@ -146,12 +146,19 @@ class SumShard(Message):
     index: int
     sources: list[ShardTree]
     fetch_timeout: float
+    part_index: int = 0
 
 
 class ShardSum(Message):
-    """The payload is the sum as an encoded `Partial`, unless there are `failed_workers`."""
+    """The payload is the requested part of the encoded sum, unless there are `failed_workers`.
+
+    Only the first part has a `summary`. The parts must be requested in order.
+    """
 
     failed_workers: list[str] = []
+    summary: PartialSummary | None = None
+    part_count: Annotated[int, Meta(ge=1)] = 1
+    checksum: int = 0
 
 
 class GetShard(Message):
@@ -164,6 +171,7 @@ class GetShard(Message):
     round_id: str
     index: int
     timeout: float
+    part_index: int = 0
 
 
 class LocateSubmaster(Message):

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 from livehist import metrics
@@ -13,7 +13,7 @@ from livehist.merging.handles import EncodedPartial, Part, PartialHandle
 from livehist.merging.interface import PartialLostError
 from livehist.merging.part_stream import PartStream
 from livehist.merging.store import ResultStore
-from livehist.merging.transfer import Arrival, deliver_partial
+from livehist.merging.transfer import deliver_partial
 from livehist.model.codec import Buffer
 from livehist.model.node_messages import DeliverPartial, FlushReason, PartialSummary, Receipt
 from livehist.storage.interface import BlobStore
@@ -76,14 +76,16 @@ class BatchSender:
                 summary = PartialSummary(partial.coverage, partial.byte_count, partial.entry_count, checksum)
                 self._machine.recover_batch(name, summary)
 
-    def predict_batch(self, job_id: str, arrivals: Iterable[Arrival]) -> None:
-        """If the job's next batch lacks only `arrivals`, sum, log and send its parts as theirs arrive."""
-        arrivals = [item for item in arrivals if item.delivery.job_id == job_id and not item.verdict.done()]
-        if not arrivals or job_id in self._predictions:
+    def predict_batch(self, job_id: str, arriving: Mapping[PartialHandle, asyncio.Future[bool]]) -> None:
+        """If the job's next batch lacks only `arriving`, sum, log and send its parts as theirs arrive.
+
+        Each future becomes whether its partial was accepted.
+        """
+        if not arriving or job_id in self._predictions:
             return
-        if prediction := self._machine.predict_batch(job_id, [item.partial for item in arrivals]):
+        if prediction := self._machine.predict_batch(job_id, list(arriving)):
             draft = self._predictions[job_id] = _Draft(*prediction)
-            self._tasks.spawn(self._save_draft(draft, arrivals))
+            self._tasks.spawn(self._save_draft(draft, list(arriving.values())))
 
     def log_batch(self, batch: Batch, merge: Merge[PartialHandle]) -> None:
         partials, merge.partials = merge.partials[::-1], []
@@ -125,10 +127,10 @@ class BatchSender:
     async def _read_batch(self, name: str) -> list[Buffer]:
         return [await self._log.read(part) for part in self._part_names.get(name, [name])]
 
-    async def _save_draft(self, draft: _Draft, arrivals: list[Arrival]) -> None:
+    async def _save_draft(self, draft: _Draft, verdicts: list[asyncio.Future[bool]]) -> None:
         """The failure of a prediction loses nothing, since the machine still has its partials."""
         try:
-            await run_all([self._log_and_deliver(draft), self._wait_for_seal(draft, arrivals)])
+            await run_all([self._log_and_deliver(draft), self._wait_for_seal(draft, verdicts)])
         except Exception:
             if draft.seal.done():
                 with isolate_merge_errors(self._machine, draft.seal.result()):
@@ -138,8 +140,8 @@ class BatchSender:
             self._tasks.spawn(self._delete_draft(draft))
         self._execute_commands()
 
-    async def _wait_for_seal(self, draft: _Draft, arrivals: list[Arrival]) -> None:
-        if arrivals and all([await asyncio.shield(arrival.verdict) for arrival in arrivals]):
+    async def _wait_for_seal(self, draft: _Draft, verdicts: list[asyncio.Future[bool]]) -> None:
+        if verdicts and all([await asyncio.shield(verdict) for verdict in verdicts]):
             await asyncio.wait([draft.seal], timeout=SEAL_TIMEOUT_SECONDS)
         if not draft.seal.done():
             raise PartialLostError(f"batch {draft.batch.name} was not sealed as predicted")
@@ -174,7 +176,8 @@ class BatchSender:
         job_id, (partial, *others) = draft.batch.job_id, draft.partials
         if others:
             with metrics.MERGE_SECONDS.time():
-                partial = await self._results.merge(job_id, draft.partials)
+                merge = self._results.merge if draft.seal.done() else self._results.merge_into_copy
+                partial = await merge(job_id, draft.partials)
         if draft.seal.done():
             draft.partials = []
         return await self._results.encode(job_id, partial, is_urgent=draft.batch.reason is FlushReason.FINAL)

@@ -22,7 +22,7 @@ from livehist.errors import AuthenticationError
 from livehist.file_service.derived_service import FileServer
 from livehist.merging.handles import EncodedPartial, PartialHandle
 from livehist.merging.store import ResultStore
-from livehist.merging.transfer import Arrival, PartialReceiver
+from livehist.merging.transfer import PartialReceiver
 from livehist.model.catalog_messages import EXTERNAL_ROOT, ScanSite
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
@@ -86,7 +86,9 @@ class SubmasterServer:
             self._machine, network, batch_log, self._results, self._tasks, self._execute_commands
         )
         self._receiver = PartialReceiver(
-            self._machine.packetizer.incarnation, self._predict_batch, self._accept_partial
+            self._machine.packetizer.incarnation,
+            lambda arrival: self._predict_batch(arrival.delivery.job_id),
+            self._accept_partial,
         )
         self._is_recovered = False
         self._has_scheduled_commands = False
@@ -149,17 +151,16 @@ class SubmasterServer:
     async def authenticate_user(self, token: str) -> str:
         raise AuthenticationError("this node is a sub-master; clients connect to a master")
 
-    def _predict_batch(self, arrival: Arrival) -> None:
-        self._sender.predict_batch(arrival.delivery.job_id, self._receiver.arrivals.values())
+    def _predict_batch(self, job_id: str, accepted: EncodedPartial | None = None) -> None:
+        arrivals = (item for item in self._receiver.arrivals.values() if item.delivery.job_id == job_id)
+        arriving = (item for item in arrivals if not item.verdict.done() and item.partial is not accepted)
+        self._sender.predict_batch(job_id, {item.partial: item.verdict for item in arriving})
 
     def _accept_partial(self, delivery: DeliverPartial, partial: EncodedPartial) -> bool:
-        is_accepted, arrivals = (
-            False,
-            (item for item in self._receiver.arrivals.values() if item.partial is not partial),
-        )
+        is_accepted = False
         with self._machine.packetizer.isolate_errors(delivery.job_id):
             is_accepted = self._machine.receive_partial(delivery.job_id, delivery.sender, partial)
-            self._sender.predict_batch(delivery.job_id, arrivals)
+            self._predict_batch(delivery.job_id, partial)
         self._schedule_commands()
         return is_accepted
 
@@ -207,5 +208,8 @@ class SubmasterServer:
         self._schedule_commands()
 
     async def _perform_round(self, round_: Round) -> None:
-        await perform_round(self._machine, self._network, self._results, round_)
+        def announce_sum(partial: PartialHandle, verdict: asyncio.Future[bool]) -> None:
+            self._sender.predict_batch(round_.job_id, {partial: verdict})
+
+        await perform_round(self._machine, self._network, self._results, round_, announce_sum)
         self._execute_commands()

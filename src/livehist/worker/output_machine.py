@@ -9,7 +9,7 @@ from livehist.control.commands import Merge
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.merge_buffer import MergeBuffer
 from livehist.control.uplink import Uplink
-from livehist.model.codec import Buffer
+from livehist.merging.handles import EncodedPartial
 from livehist.model.job_directives import Contribution, JobDirective
 from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import JobReport
@@ -35,7 +35,7 @@ class FrozenPartial:
     contribution: Contribution
     buffer: MergeBuffer[Partial]
     is_split_started: bool = False
-    shards: list[list[Buffer]] | None = None
+    shards: list[EncodedPartial] | None = None
 
 
 @dataclass(slots=True)
@@ -216,7 +216,7 @@ class OutputMachine:
         has_last_outputs = not job.has_work and bool(job.buffer.coverage or job.unclaimed)
         self.is_report_due |= merge.byte_count >= SMALL_PARTIAL_BYTES or has_last_outputs
 
-    def get_shards(self, job_id: str, round_id: str) -> list[list[Buffer]] | None:
+    def get_shards(self, job_id: str, round_id: str) -> list[EncodedPartial] | None:
         frozen = self._jobs[job_id].frozen if job_id in self._jobs else None
         return frozen.shards if frozen is not None and frozen.contribution.round_id == round_id else None
 

@@ -1,6 +1,7 @@
 """Performs the merges and transfers that a worker's `OutputMachine` asks for."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Callable
 
@@ -9,21 +10,28 @@ from msgspec.structs import replace
 from livehist.control.commands import Merge
 from livehist.control.relay import CALL_TIMEOUT_SECONDS, isolate_merge_errors, perform_merge
 from livehist.errors import InvalidRequestError, LivehistError, NotFoundError, OutputError, UnavailableError
-from livehist.merging.handles import EncodedPartial
-from livehist.merging.store import ResultStore
+from livehist.merging.handles import EncodedPartial, PartialHandle
+from livehist.merging.shard_transfer import (
+    ShardError,
+    ShardResponse,
+    blame_worker,
+    call_source,
+    fetch_shard,
+    supply_part,
+)
+from livehist.merging.store import ResultStore, choose_part_bytes
 from livehist.merging.transfer import deliver_partial
-from livehist.model.codec import Buffer, count_bytes
 from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.shards import split_partial
-from livehist.system.spool import store_buffers
 from livehist.tasks import TaskSet, get_time, run_all, run_in_thread_if_large, run_with_background
-from livehist.transport.interface import Network, Reply, Response
+from livehist.transport.interface import Network, Reply
 from livehist.worker.output_machine import Deliver, FrozenPartial, OutputCommand, OutputMachine, Split
 
 DELIVERY_ATTEMPT_COUNT = 2
 PARENT_CHECK_SECONDS = 1.0
+MAX_TREE_HEIGHT = 3  # Of a `ShardTree`. A sum whose last part is not requested is kept for a timeout per level.
 # A sum of this size that is about as large as its addends together, as with event columns, ends a job's rounds.
 MAX_CONCATENATED_BYTES = 4_000_000
 MIN_CONCATENATED_FRACTION = 0.95
@@ -33,43 +41,18 @@ OutputRequest = SumShard | GetShard
 logger = logging.getLogger(__name__)
 
 
-def _encode_shards(partial: Partial, contribution: Contribution) -> list[list[Buffer]]:
+def _encode_shards(partial: Partial, contribution: Contribution) -> list[EncodedPartial]:
     """Return no shards if one of them exceeds `contribution.max_shard_bytes`."""
-    shards = [shard.encode() for shard in split_partial(partial, contribution.shard_count)]
-    return shards if max(map(count_bytes, shards)) <= contribution.max_shard_bytes else []
+    shards = [
+        EncodedPartial.from_partial(shard, choose_part_bytes(shard, is_urgent=True))
+        for shard in split_partial(partial, contribution.shard_count)
+    ]
+    return shards if max(shard.estimate_bytes() for shard in shards) <= contribution.max_shard_bytes else []
 
 
 async def _merge_in_thread(partials: list[Partial]) -> Partial:
     inputs = (partials.pop(0) for _ in range(len(partials)))  # Each is freed once it has been added.
     return await run_in_thread_if_large(sum(partial.byte_count for partial in partials), merge_partials, inputs)
-
-
-class _ShardTotal:
-    """Verifies and adds shards as they arrive, so that this overlaps with the transfers."""
-
-    def __init__(self) -> None:
-        self._total: Partial | None = None
-        self._added_bytes = 0
-        self._lock = asyncio.Lock()
-
-    async def add_shard(self, content: Buffer) -> None:
-        async with self._lock:
-            self._added_bytes += len(content)
-            await run_in_thread_if_large(self._added_bytes, self._merge_shard, content)
-
-    async def encode_sum(self) -> list[Buffer]:
-        assert self._total is not None
-        content = await run_in_thread_if_large(self._added_bytes, self._total.encode)
-        if count_bytes(content) > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * self._added_bytes):
-            raise OutputError(f"the sum of shards of {self._added_bytes:,} bytes has {count_bytes(content):,} bytes")
-        return content
-
-    def _merge_shard(self, content: Buffer) -> None:
-        shard = Partial.decode(content)
-        if self._total is None:
-            self._total = shard
-        else:
-            self._total.merge(shard)
 
 
 class OutputServer:
@@ -84,6 +67,7 @@ class OutputServer:
         self._tasks = tasks
         self._execute_commands = execute_commands
         self._results = ResultStore()
+        self._sums: dict[tuple[str, int], EncodedPartial] = {}  # By round ID and index, while parts remain to be sent.
         self._split_finished = asyncio.Condition()
 
     def execute_command(self, command: OutputCommand) -> None:
@@ -98,10 +82,23 @@ class OutputServer:
     async def handle_request(self, message: OutputRequest) -> Reply:
         return Reply(*await self._supply_shard(message))
 
-    async def _supply_shard(self, message: OutputRequest) -> tuple[ShardSum, list[Buffer]]:
-        if isinstance(message, SumShard):
-            return await self._sum_shard(message)
-        return ShardSum(), await self._wait_for_shard(message)
+    async def _supply_shard(self, request: OutputRequest) -> ShardResponse:
+        if isinstance(request, GetShard):
+            return await supply_part(await self._wait_for_shard(request), request.part_index)
+        key = request.round_id, request.index
+        try:
+            if (shard := self._sums.get(key) if request.part_index else await self._sum_shard(request)) is None:
+                raise NotFoundError(f"worker {self._name} has no sum of round {request.round_id}")
+            response = await supply_part(shard, request.part_index)
+        except ShardError as error:
+            self._sums.pop(key, None)
+            return ShardSum(error.workers), []
+        if request.part_index + 1 == shard.parts.count:
+            self._sums.pop(key, None)
+        elif not request.part_index:
+            self._sums[key] = shard
+            asyncio.get_running_loop().call_later(MAX_TREE_HEIGHT * request.fetch_timeout, self._sums.pop, key, None)
+        return response
 
     async def _split_partial(self, merge: Merge[Partial], frozen: FrozenPartial) -> None:
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
@@ -113,7 +110,7 @@ class OutputServer:
                 self._split_finished.notify_all()
         self._execute_commands()
 
-    async def _wait_for_shard(self, request: GetShard) -> list[Buffer]:
+    async def _wait_for_shard(self, request: GetShard) -> EncodedPartial:
         """A request may arrive before the directive that starts its round."""
         try:
             async with asyncio.timeout(request.timeout), self._split_finished:
@@ -125,35 +122,37 @@ class OutputServer:
             raise OutputError(f"worker {self._name} has an oversized shard in round {request.round_id}")
         return shards[request.index]
 
-    async def _sum_shard(self, message: SumShard) -> tuple[ShardSum, list[Buffer]]:
-        total = _ShardTotal()
+    async def _sum_shard(self, request: SumShard) -> EncodedPartial:
+        """Shards are verified and added as they arrive. The first part of the sum needs only their first parts."""
+        totals: list[PartialHandle] = []
+        lock, sizes = asyncio.Lock(), list[int]()
 
         async def add_source(source: ShardTree) -> list[str]:
             try:
-                response = await self._fetch_shard(message, source)
-                if not (failed_workers := response.get_message(ShardSum).failed_workers):
-                    await total.add_shard(response.payload)
-                return failed_workers
-            except OutputError:
-                raise
-            except LivehistError as error:
-                logger.info("cannot fetch a shard of round %s from %s: %s", message.round_id, source.address, error)
-                return [source.name]
+                shard = await self._fetch_shard(request, source)
+                async with lock:
+                    with blame_worker(source.name, request.round_id):
+                        totals[:] = [await self._results.merge(request.job_id, [*totals, shard])]
+                sizes.append(shard.estimate_bytes())
+            except ShardError as error:
+                return error.workers
+            return []
 
         # Each shard begins with a different source, so that all links are busy from the start.
-        sources = message.sources[message.index :] + message.sources[: message.index]
+        sources = request.sources[request.index :] + request.sources[: request.index]
         if failed_workers := [name for names in await run_all(map(add_source, sources)) for name in names]:
-            return ShardSum(failed_workers), []
-        return ShardSum(), await total.encode_sum()
+            raise ShardError(failed_workers)
+        total = await self._results.encode(request.job_id, totals[0], is_urgent=True)
+        if (byte_count := total.estimate_bytes()) > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * sum(sizes)):
+            raise OutputError(f"the sum of shards of {sum(sizes):,} bytes has {byte_count:,} bytes")
+        return total
 
-    async def _fetch_shard(self, message: SumShard, source: ShardTree) -> Response:
+    async def _fetch_shard(self, message: SumShard, source: ShardTree) -> EncodedPartial:
         request: OutputRequest = GetShard(message.job_id, message.round_id, message.index, message.fetch_timeout)
         if source.sources:
             request = replace(message, sources=source.sources)
-        if source.name != self._name:
-            return await self._network.call(source.address, request, timeout=source.height * message.fetch_timeout)
-        shard_sum, content = await self._supply_shard(request)
-        return Response(shard_sum, await run_in_thread_if_large(count_bytes(content), store_buffers, content))
+        call_peer = functools.partial(call_source, self._network, source, timeout=message.fetch_timeout)
+        return await fetch_shard(source.name, request, self._supply_shard if source.name == self._name else call_peer)
 
     async def _merge_partials(self, merge: Merge[Partial]) -> None:
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:

@@ -19,7 +19,7 @@ from livehist.submaster.rounds import is_worthwhile
 from livehist.tasks import TaskSet
 from livehist.worker import output_server
 from livehist.worker.output_machine import OutputMachine, Split
-from tests.unit.output_samples import create_partial, transmit_partial
+from tests.unit.output_samples import build_encoded, create_partial, transmit_partial
 from tests.unit.scheduling_fakes import build_member
 from tests.unit.storage_fakes import run_with_virtual_clock
 from tests.unit.submaster import test_rounds
@@ -50,7 +50,7 @@ async def request_shard(monkeypatch, timeout, split_seconds):
         return SimpleNamespace(byte_count=0)
 
     monkeypatch.setattr(output_server, "perform_merge", merge_slowly)
-    monkeypatch.setattr(output_server, "_encode_shards", lambda *_: [[b"shard"]])
+    monkeypatch.setattr(output_server, "_encode_shards", lambda *_: [build_encoded([b"shard"])])
     frozen = SimpleNamespace(contribution=None, shards=None)
     machine = Mock(get_shards=lambda *_: frozen.shards)
     server = output_server.OutputServer(machine, "worker", None, TaskSet(), Mock())

@@ -8,7 +8,6 @@ from typing import NamedTuple
 from livehist.master.queries.total import Total
 from livehist.merging.handles import EncodedPartial, PartialHandle
 from livehist.merging.store import MAX_PART_BYTES, ResultStore
-from livehist.outputs.partial import Partial, merge_partials
 
 MAX_BLOB_COUNT = 32  # Beside those of a checkpoint with several parts.
 CHECKPOINT_SIZE_RATIO = 2
@@ -74,7 +73,7 @@ class DraftBuilder:
             is_one_batch = len(batches) == 1 and not adds_previous
             content = batches[0].partial if is_one_batch else await results.encode(query_id, handle, is_last)
             if not is_checkpoint:
-                handle = await results.compute(query_id, _merge_into_copy, [previous.handle, delta])
+                handle = await results.merge_into_copy(query_id, [previous.handle, delta])
             total = await Total.from_handle(results, query_id, handle, previous.has_dataset_totals)
         event_count_by_site: Counter[str] = Counter()
         for batch in batches:
@@ -88,7 +87,3 @@ class DraftBuilder:
             return await self._results.merge(self._query_id, partials)
         handle, count = early_sum
         return await self._results.merge(self._query_id, [handle, *partials[count:]]) if partials[count:] else handle
-
-
-def _merge_into_copy(partials: list[Partial]) -> Partial:
-    return merge_partials([partials[0].copy(), *partials[1:]])
