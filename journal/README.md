@@ -50,6 +50,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [The time from the last chunk to the client](merge-tail.md)
 - [Flush epochs](flush-epochs.md)
 - [Moving a partial from an executor to its daemon](executor-transfer.md)
+- [Sums that stay in executors](executor-sums.md)
 - [Peak memory of the typical query](peak-memory.md)
 - [The cost of weight variations per chunk](fill-cost.md)
 
@@ -75,6 +76,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 ## Executors
 
 - [Starting an executor](executor-start.md)
+- [A template that forks before it is warm](deferred-warm-up.md)
 - [Allocator, garbage collector and start-up of executors](executor-memory.md)
 - [What an executor repeats for every chunk](executor-overhead.md)
 - [Confining executors](executor-isolation.md)

@@ -115,3 +115,30 @@ confinement 8, set-up and loading 5, the call 6, opening, adding and encoding 8,
 Two smaller changes came with it and were not measured by themselves: a busy worker no longer polls every 20 ms to replace its
 spare, and heaps of under 8 MiB are not trimmed. Never trimming saves a quarter of a query mix's faults, but took 9.7, 8.6, 10.4
 and 10.6 CPU s against 9.6, 8.5, 9.6 and 10.1, with twice the memory.
+
+## Spares on busy workers and for coffea
+
+In open traffic on 480 one-core workers, start-up was 40% of the trials' slot time. We timed each step of a light query of a shipped module inside its executor, as the median CPU time of 25 queries on a loaded machine:
+
+| Step | Without a spare, ms | With one | Page faults without |
+| --- | --- | --- | --- |
+| From the fork to the assignment | 3.6 | Earlier | 705 |
+| Confinement | 9.8 | 8.5 | 640 |
+| The executor's objects and working directory | 8.6 | 8.1 | 870 |
+| Opening the file | 4.2 | 3.6 | 530 |
+| Importing and unpickling the analysis, and its snapshot | 14.3 | 13.9 | 1,320 |
+| The first call; about 9 ms when warm | 15.8 | 14.8 | 1,225 |
+| Adding and encoding | 3.5 | 2.9 | 295 |
+
+No step of confinement takes over 1.7 ms. With the daemon, the fork and the previous executor's exit, a query took 100 ms without a spare and 63 ms with one, against 12 ms in a warm executor, for equal CPU time (99 and 103 ms).
+So a spare now costs next to nothing, and two kinds of query lacked one: those on a busy worker, and all that use coffea. Both now get it. A code directory no longer parses its paths with `pathlib`, which was a third of the
+daemon's profile for a package of 100 files; end to end, that gain was within the noise.
+
+**The fixed cost is otherwise unchanged.** What was tried or rejected:
+
+| Option | Result |
+| --- | --- |
+| A spare faults in 128 MiB of heap instead of 32, after 2 s or after 0.1 s | No gain in two runs each: a typical chunk took 100 to 101, 105 to 106 and 107 to 109 ms after a pause of 4 s, and ADL's Q6 70 to 77 ms in all. The CPU time per query rose by up to a half or more. |
+| A spare mounts its namespace before it has code | Not built. It would gain 6 ms, and a credential that appeared after the mounts would be visible to a later query. |
+| A confined template per user | Not built: 7 ms, by an earlier prototype. |
+| Keep loaded corrections across edits | Not built. 128 MB of arrays cost an executor 0.06 to 0.07 s (0.46 s in memory that the host has reclaimed), and 38 MB of correctionlib's JSON 0.09 to 0.13 s. Saving that needs a process that has run one query's code and forks another's. |
