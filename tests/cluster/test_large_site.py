@@ -11,7 +11,7 @@ import livehist
 from livehist.testing.generator import generate_dataset
 from tests.storage_servers import reserve_port
 
-WORKER_COUNT = 5
+WORKER_COUNT = 8
 BIN_COUNT = 50_000
 FILLED_CATEGORY_COUNT = 20
 PARTIAL_BYTES = 16 * BIN_COUNT * FILLED_CATEGORY_COUNT

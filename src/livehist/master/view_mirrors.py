@@ -22,7 +22,8 @@ from livehist.transport.interface import Network, Reply
 MIN_MIRRORED_BYTES = 1 << 20
 MAX_MIRRORED_BYTES = 64 << 20
 MIN_REQUEST_COUNT = 8  # Of one view. For fewer, a copy would cost the leader about as much as it saves.
-COPY_TIMEOUT_SECONDS = 2.0
+COPY_TIMEOUT_SECONDS = 5.0
+MAX_COPY_WAIT_SECONDS = 0.5  # Of a request. The leader then sends the content itself.
 CACHE_BYTES = 512 << 20
 CACHE_SECONDS = 30.0
 MAX_COPY_AGE_SECONDS = 20.0  # An older copy may have left that cache.
@@ -71,7 +72,8 @@ class MirrorWriter:
             return False
         if address not in view.copies:
             view.copies[address] = asyncio.create_task(self._copy_content(view.key, content, address))
-        return await asyncio.shield(view.copies[address])
+        await asyncio.wait([copy := view.copies[address]], timeout=MAX_COPY_WAIT_SECONDS)
+        return copy.done() and copy.result()
 
     async def _copy_content(self, key: str, content: Buffer, address: str) -> bool:
         try:

@@ -283,8 +283,8 @@ class ViewHeader(Message):
 
     The ascending ranges `copies` are left out of it. Only a large content has a `content_id`.
     `description` is from `pack_descriptions`, for all outputs, if requested.
-    With a `mirror_key`, the follower that the caller has named has the payload. The leader began to send the response
-    `held_seconds` after the request.
+    With a `mirror_key`, the follower that the caller has named has the payload. The leader took `held_seconds` to get
+    the view ready, which says nothing about its load.
     """
 
     info: QueryInfo

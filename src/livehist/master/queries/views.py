@@ -16,14 +16,14 @@ from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.total import Total
 from livehist.master.queries.view_content import Selections, describe_outputs, encode_view_part, start_view
 from livehist.master.queries.view_differences import PieceIndex, list_other_ranges
-from livehist.master.view_mirrors import MirroredView, MirrorWriter
+from livehist.master.view_mirrors import MIN_MIRRORED_BYTES, MirroredView, MirrorWriter
 from livehist.merging.interface import PartialLostError
 from livehist.merging.part_stream import PartStream
 from livehist.merging.store import choose_part_bytes
 from livehist.model.client_messages import ContentCopy, GetView, ViewHeader, check_known_sequence
 from livehist.model.codec import Buffer, count_bytes
 from livehist.model.message import Done, Message
-from livehist.tasks import get_time
+from livehist.tasks import MIN_BULK_BYTES, get_time
 from livehist.transport.interface import Reply
 
 MAX_WAIT_SECONDS = 30.0
@@ -37,6 +37,10 @@ INDEX_CACHE_SECONDS = 600.0  # A client whose previous view is older gets the wh
 # After a view this large, the next commit waits for the client's next request, so it lags by one transfer, not two.
 MIN_PACED_BYTES = 100_000_000
 MAX_COMMIT_DELAY_SECONDS = 10.0
+# Further requests for a large view wait, and then get the newest. Under overload, views become rarer, but not older.
+MAX_TRANSFER_COUNT = 32  # Of one query.
+MAX_TURN_SECONDS = 0.5  # A slower transfer no longer counts, so at least 64 start per second.
+MAX_TURN_WAIT_SECONDS = 6.0  # Below a client's timeout.
 
 _ViewKey = tuple[str, Selections]  # With the query ID.
 
@@ -74,18 +78,52 @@ class ViewPublisher:
         self._indexes: TTLCache[tuple[str, str], PieceIndex] = TTLCache(  # By query ID and content ID.
             INDEX_CACHE_BYTES, INDEX_CACHE_SECONDS, get_time, _count_index_bytes
         )
+        self._transfer_permits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()  # By query ID.
         self._build_locks: WeakValueDictionary[_ViewKey, asyncio.Lock] = WeakValueDictionary()
 
     async def get_view(self, query: StoredQuery, request: GetView) -> Reply:
         check_known_sequence(query.id, query.state.info.sequence, request.known_sequence)
         if not request.final_only:
             query.record_watcher()
-        if is_paced := request.selections is None and not request.final_only:
+        if _is_paced(request):
             query.next_commit_at = -math.inf
         commit_deadline = (requested_at := get_time()) + min(MAX_COMMIT_WAIT_SECONDS, request.commit_wait_seconds)
-        if (item := await _wait_for_view(query, request, commit_deadline)) is None:
-            return Reply()
-        total, header = item
+        item, queued_at = await _wait_for_view(query, request, commit_deadline), get_time()
+        with contextlib.ExitStack() as turn:
+            if item and _is_paced(request) and item[0].byte_count >= MIN_BULK_BYTES and not request.mirror_address:
+                await self._wait_for_turn(query.id, turn)
+                item = await _wait_for_view(query, request, commit_deadline)
+            if item is None:
+                return Reply()
+            return await self._build_reply(query, request, *item, commit_deadline, queued_at - requested_at, turn)
+
+    async def _wait_for_turn(self, query_id: str, turn: contextlib.ExitStack) -> None:
+        """The turn lasts until `turn` is closed, or for `MAX_TURN_SECONDS`."""
+
+        def end_turn() -> None:
+            if timers:
+                timers.pop().cancel()
+                permits.release()
+
+        permits = self._transfer_permits.setdefault(query_id, asyncio.Semaphore(MAX_TRANSFER_COUNT))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_TURN_WAIT_SECONDS):
+                await permits.acquire()
+            timers = [asyncio.get_running_loop().call_later(MAX_TURN_SECONDS, end_turn)]
+            turn.callback(end_turn)
+
+    async def _build_reply(
+        self,
+        query: StoredQuery,
+        request: GetView,
+        total: Total,
+        header: ViewHeader | asyncio.Future[Message],
+        commit_deadline: float,
+        held_seconds: float,
+        turn: contextlib.ExitStack,
+    ) -> Reply:
+        """`held_seconds` is the time for which the request has waited for a commit."""
+        started_at = get_time()
         if request.max_byte_count is not None and total.shown.byte_count > request.max_byte_count:
             raise InvalidRequestError(f"the outputs of query {query.id} exceed max_byte_count={request.max_byte_count}")
         description = None
@@ -111,7 +149,7 @@ class ViewPublisher:
             )
             if not (isinstance(message, ViewHeader) and parts.is_complete):
                 return Done()
-            if is_paced and total.byte_count > MIN_PACED_BYTES and not query.status.is_final:
+            if _is_paced(request) and total.byte_count > MIN_PACED_BYTES and not query.status.is_final:
                 query.next_commit_at = get_time() + MAX_COMMIT_DELAY_SECONDS
             content_id = self._save_index(query.id, await parts.list_parts())
             return replace(
@@ -123,7 +161,8 @@ class ViewPublisher:
                 held_seconds=held_seconds,
             )
 
-        async def iter_later_items() -> AsyncIterator[list[Buffer] | Message]:
+        async def iter_later_items(turn: contextlib.ExitStack) -> AsyncIterator[list[Buffer] | Message]:
+            turn.close()  # The first payload has been sent.
             with contextlib.suppress(PartialLostError):
                 for index in range(1, parts.count):
                     yield await build_payload(index)
@@ -138,10 +177,10 @@ class ViewPublisher:
         ):
             payload, mirror_key = [], mirrored.key
             copies.clear()
-        held_seconds = get_time() - requested_at
-        if parts.count == 1 and isinstance(header, ViewHeader):
+        held_seconds += get_time() - started_at
+        if parts.count == 1 and isinstance(header, ViewHeader) and count_bytes(payload) < MIN_MIRRORED_BYTES:
             return Reply(await build_header(), payload)
-        return Reply(payload=payload, continuation=iter_later_items())
+        return Reply(payload=payload, continuation=iter_later_items(turn.pop_all()))
 
     def _save_index(self, query_id: str, parts: list[_ViewPart]) -> str:
         """Return the content ID by which the client can name this view as a base, if it is large enough."""
@@ -164,6 +203,10 @@ class ViewPublisher:
                 byte_count = len((await parts.get_part(0)).content) + (parts.count - 1) * part_bytes
                 view = self._latest[key] = _CachedView(total.coverage, parts, byte_count, MirroredView())
         return view
+
+
+def _is_paced(request: GetView) -> bool:
+    return request.selections is None and not request.final_only
 
 
 async def _wait_for_header(header: asyncio.Future[Message], deadline: float) -> Message:
