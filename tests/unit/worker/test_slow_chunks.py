@@ -11,6 +11,7 @@ from livehist.model.chunks import SPLIT_VERSION, Chunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import QueryOptions
 from livehist.model.subchunks import ChunkDivision
+from livehist.worker.executors import slow_chunks
 from livehist.worker.executors.interface import RunForecast
 from livehist.worker.executors.slow_chunks import TIMED_OUT_DEPTH, SlowChunks
 
@@ -30,7 +31,7 @@ class Node:
         self.idle_slot_count = idle
         self.cost = CallCost(fixed_seconds, chunk_seconds / EVENT_COUNT, draws_numbers)
         self.measured_chunks = []
-        self.slow_chunks = SlowChunks(QueryOptions(split_version=split_version), shortens_calls=True)
+        self.slow_chunks = SlowChunks(QueryOptions(split_version=split_version), True, "user", {})
 
     async def measure_cost(self, chunk):
         self.measured_chunks.append(chunk)
@@ -141,3 +142,14 @@ def test_chunk_that_its_bytes_will_divide_is_not_timed():
     node.slow_chunks.record_division([FIRST_CHUNK], ChunkDivision(FIRST_CHUNK.index, 4))
     assert node.check_unstarted_chunk(SECOND_CHUNK, expected_seconds=6) == 0
     assert node.measured_chunks == []
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_futile_early_timing_is_not_repeated_for_the_next_query(monkeypatch, hangs):
+    monkeypatch.setattr(slow_chunks, "MIN_TIMING_TIMEOUT", 0)
+    first, second = Node(0.1, fixed_seconds=1.5, idle=15), Node(1.6, idle=15)
+    second.slow_chunks._futile_times = first.slow_chunks._futile_times
+    if hangs:
+        first.measure_cost = lambda _: asyncio.Event().wait()
+    assert [node.check_unstarted_chunk(FIRST_CHUNK, expected_seconds=1.6) for node in (first, second)] == [0, 0]
+    assert second.measured_chunks == []

@@ -128,6 +128,7 @@ class ExecutorPool:
         defers_warm_up: bool = False,
     ) -> None:
         self._shortens_calls = shortens_calls
+        self._futile_timing_times: dict[str, float] = {}
         self._preloads_coffea = preloads_coffea
         self._has_secrets = bool(hidden_paths)
         self._slot_count = slot_count
@@ -301,7 +302,9 @@ class ExecutorPool:
         try:
             run_ranges, division = functools.partial(self._run_ranges, run, servers), None
             if spec.is_divisible:
-                history.slow_chunks = history.slow_chunks or SlowChunks(spec.job.options, self._shortens_calls)
+                history.slow_chunks = history.slow_chunks or SlowChunks(
+                    spec.job.options, self._shortens_calls, spec.job.user, self._futile_timing_times
+                )
                 context = functools.partial(self._measure_call_cost, run, servers), forecast
                 run.find_division = functools.partial(history.slow_chunks.check_running_chunk, *context)
                 division = await history.slow_chunks.check_unstarted_chunk(*context, spec.chunks[0])

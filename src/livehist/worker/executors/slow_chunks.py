@@ -5,7 +5,9 @@ slow, and the call is killed only if most of it is still to come.
 """
 
 import asyncio
+import contextlib
 import math
+import time
 from collections.abc import Awaitable, Callable
 
 from livehist.executor.protocol import CallCost
@@ -28,6 +30,10 @@ SHARED_FIXED_COST_FACTOR = 2
 MAX_SUBCHUNKS_PER_SLOT = 8
 MOVE_SECONDS = 0.4  # From a division until other slots have started its subchunks.
 MIN_TIMED_GAIN_SECONDS = 1.0  # A timing takes time from the call if they share a core.
+# Such an early timing ends after a quarter of the expected call. If it shows that sharing cannot pay, the same user's
+# further queries, which are mostly edits, get none for a while.
+MIN_TIMING_TIMEOUT = 0.75
+FUTILE_TIMING_SECONDS = 600.0
 
 MeasureCost = Callable[[Chunk], Awaitable[CallCost | None]]
 
@@ -60,9 +66,13 @@ def _choose_shared_depth(cost: CallCost, chunk: Chunk, call_seconds: float, slot
 
 
 class SlowChunks:
-    """The call costs of one job at one node. Without `shortens_calls`, chunks are divided only to avoid a timeout."""
+    """The call costs of one job at one node. Without `shortens_calls`, chunks are divided only to avoid a timeout.
 
-    def __init__(self, options: QueryOptions, shortens_calls: bool) -> None:
+    The node's jobs share `futile_times`: when an early timing has last been in vain, by user.
+    """
+
+    def __init__(self, options: QueryOptions, shortens_calls: bool, user: str, futile_times: dict[str, float]) -> None:
+        self._user, self._futile_times = user, futile_times
         self._timeout = options.chunk_timeout
         self._shortens_calls = shortens_calls and bool(options.split_version)
         self._cost_by_index: dict[int, CallCost | None] = {}  # None if the measurement has failed.
@@ -84,12 +94,11 @@ class SlowChunks:
         if get_depth(chunk.index) < self._byte_depth_by_dataset.get(chunk.dataset, 0):
             return None
         if (cost := self._find_cost(chunk, forecast, forecast.chunk_seconds)) is None:
-            is_long = forecast.chunk_seconds >= MIN_DIVIDED_SECONDS or _may_repay_timing(forecast, 0.0)
             other_cost = self._cost_by_dataset.get(chunk.dataset)
-            if not ((self._shortens_calls and is_long) or (other_cost and self._choose_depth(other_cost, chunk))):
-                return None
-            if chunk.count_possible_halvings():
+            if other_cost and self._choose_depth(other_cost, chunk):
                 await self._measure_chunk(chunk, measure_cost)
+            elif self._is_worth_early_timing(forecast, chunk, 0.0):
+                await self._measure_early(chunk, measure_cost, forecast.chunk_seconds)
         cost = cost or self._cost_by_index.get(chunk.index)
         return self._choose_division(cost, chunk, forecast, 0.0) if cost else None
 
@@ -100,14 +109,22 @@ class SlowChunks:
         if call_seconds == math.inf:
             return self._check_timed_out_chunk(chunk)
         slow_seconds = max(SLOW_CALL_SECONDS, 2 * min(forecast.chunk_seconds, MIN_DIVIDED_SECONDS))
-        is_slow = self._shortens_calls and (call_seconds >= slow_seconds or _may_repay_timing(forecast, call_seconds))
-        if not (is_slow or call_seconds >= self._timeout / TIMEOUT_DIVISOR or chunk.index in self._cost_by_index):
+        is_slow = call_seconds >= min(
+            slow_seconds if self._shortens_calls else math.inf, self._timeout / TIMEOUT_DIVISOR
+        )
+        if not (
+            is_slow or chunk.index in self._cost_by_index or self._is_worth_early_timing(forecast, chunk, call_seconds)
+        ):
             return None
         if (cost := self._find_cost(chunk, forecast, call_seconds)) is not None:
             return self._choose_division(cost, chunk, forecast, call_seconds)
         is_measuring = self._measurement is not None and not self._measurement.done()
         if not (is_measuring or chunk.index in self._cost_by_index) and chunk.count_possible_halvings():
-            self._measurement = asyncio.ensure_future(self._measure_chunk(chunk, measure_cost))
+            self._measurement = asyncio.ensure_future(
+                self._measure_chunk(chunk, measure_cost)
+                if is_slow
+                else self._measure_early(chunk, measure_cost, forecast.chunk_seconds)
+            )
         return None
 
     def close(self) -> None:
@@ -118,6 +135,25 @@ class SlowChunks:
         cost = self._cost_by_index.get(chunk.index) or self._cost_by_dataset.get(chunk.dataset)
         can_fit = cost is not None and cost.fixed_seconds < self._timeout / TIMEOUT_DIVISOR
         return _build_division(chunk, TIMED_OUT_DEPTH, self._timeout) if can_fit else None
+
+    def _is_worth_early_timing(self, forecast: RunForecast, chunk: Chunk, call_seconds: float) -> bool:
+        is_long = not call_seconds and forecast.chunk_seconds >= MIN_DIVIDED_SECONDS
+        if not (self._shortens_calls and (is_long or _may_repay_timing(forecast, call_seconds))):
+            return False
+        futile_at = self._futile_times.get(self._user, -math.inf)
+        return time.monotonic() > futile_at + FUTILE_TIMING_SECONDS and chunk.count_possible_halvings() > 0
+
+    async def _measure_early(self, chunk: Chunk, measure_cost: MeasureCost, expected_seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(MIN_TIMING_TIMEOUT, expected_seconds / 4)):
+                await self._measure_chunk(chunk, measure_cost)
+        cost = self._cost_by_index.get(chunk.index)
+        if (
+            cost is None
+            or cost.draws_numbers
+            or 4 * cost.fixed_seconds > max(CALL_SECONDS, _predict_seconds(cost, chunk))
+        ):
+            self._futile_times[self._user] = time.monotonic()
 
     async def _measure_chunk(self, chunk: Chunk, measure_cost: MeasureCost) -> None:
         cost = self._cost_by_index[chunk.index] = await measure_cost(chunk)
