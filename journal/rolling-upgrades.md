@@ -13,6 +13,10 @@ Members and jobs now carry their profiles, and a worker that does not match is n
 
 Moving such a query to the new profile would mix two profiles in one result. Restarting it silently would lower its coverage.
 
+A query that is submitted while a pool has no worker gets the masters' profile, and a container's C library usually differs from that. So the first query after each
+restart would have failed. One without outputs now adopts the workers' platform, in one transaction with a new attempt. Libraries are not adopted, since the query's
+environment was resolved for them.
+
 Two paths ran an analysis outside the scheduler's packets or assumed the masters' libraries. A lost part of a skim was recomputed on any worker, and requirements
 were resolved against the leader's installed versions.
 

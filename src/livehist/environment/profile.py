@@ -128,6 +128,14 @@ def choose_query_profile(slots_by_profile: Mapping[str, int], master_profile: Ma
     return max(map(add_optional_packages, candidates), key=count_slots)
 
 
+def adopt_platform(profile: Mapping[str, str], worker_profile: Mapping[str, str]) -> dict[str, str] | None:
+    """Return `profile` with the instruction set and C library of `worker_profile`, if nothing else differs."""
+    adopted = {**worker_profile, **profile} | {
+        key: worker_profile[key] for key in _PLATFORM_KEYS if key in worker_profile
+    }
+    return None if describe_mismatch(encode_profile(worker_profile), encode_profile(adopted)) else adopted
+
+
 def list_other_versions(profile: Mapping[str, str]) -> dict[str, str]:
     """Return the versions of Python and of the required libraries in which `profile` differs from this installation."""
     keys = _list_differences(get_profile(), profile).difference(["livehist", *_PLATFORM_KEYS, *_OPTIONAL_PACKAGES])

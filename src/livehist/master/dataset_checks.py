@@ -86,12 +86,13 @@ class DatasetChecks:
         return reply._replace(message=replace(reply.message, datasets=infos))
 
     async def run(self) -> None:
-        """Store the readers, and stop the queries of users who have lost their access."""
+        """Store the readers, stop the queries of users without access, and let others adopt a platform."""
         while True:
             self.update_readers()
             await self._access.save_changes()
             queries = [query for query in self._runner.list_active() if self._access.list_forbidden_roots(query.user)]
             await run_all(map(self._stop_if_forbidden, queries))
+            await self._runner.adopt_platforms()
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def _stop_if_forbidden(self, query: StoredQuery) -> None:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.control.job_errors import describe_job_error
-from livehist.environment.profile import encode_profile, explain_unmatched_query
+from livehist.environment.profile import adopt_platform, decode_profile, encode_profile, explain_unmatched_query
 from livehist.errors import InvalidRequestError, UnavailableError, VersionMismatchError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
@@ -162,6 +162,26 @@ class QueryRunner:
             if job.has_plan and job.plan.all_chunks and (violation := find_violation(job.spec.user)):
                 missing = {violation: BitMap(job.plan.all_chunks)}
                 committer.request_end(EndQuery(job, Status.INCOMPLETE, missing_chunks_by_reason=missing))
+
+    async def adopt_platforms(self) -> None:
+        """Let the queries that have no outputs yet use workers that differ only in their platform, if no others exist.
+
+        A query that is submitted before a pool has any worker gets the masters' profile.
+        """
+        for committer in [item for item in self.committers.values() if item.job.availability.profile_error]:
+            query, job = committer.query, committer.job
+            async with query.lock:
+                profiles = map(decode_profile, sum_slots_by_profile(self._machine.children.values()))
+                profile = next(
+                    filter(None, (adopt_platform(query.definition.profile, item) for item in profiles)), None
+                )
+                is_unstarted = not (query.state.coverage or job.ledger.received or job.has_attempts or job.is_ending)
+                is_running = (
+                    query.status is Status.RUNNING and job.saved_at < math.inf and job.spec.id in self._machine.jobs
+                )
+                if profile and is_unstarted and is_running and query.definition.selected_chunks is None:
+                    self._machine.end_job(job.spec.id)
+                    await query.commit_profile(profile)
 
     def list_active(self) -> list[StoredQuery]:
         """Return the running queries, then the queued ones."""

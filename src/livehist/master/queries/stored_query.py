@@ -241,6 +241,18 @@ class StoredQuery:
         state = replace(state, missing_chunks_by_reason={})
         await self._commit_state(state, self.total, commit_both, status=Status.QUEUED, error=None)
 
+    async def commit_profile(self, profile: dict[str, str]) -> None:
+        """Begin another attempt, so that no outputs of the previous `profile` are accepted, even by a later leader."""
+        definition = replace(self.definition, profile=profile, reuse_key=b"")
+
+        async def commit_both(writes: Entries, response: Message | None = None) -> None:
+            await self._store.commit({**writes, DEFINITION_PREFIX + self.id: encode(definition)})
+
+        await self.commit_status(Status.RUNNING, commit=commit_both)
+        self.definition = definition
+        if self.on_new_manifest is not None:
+            self.on_new_manifest()
+
     async def commit_progress(self) -> None:
         """Publish a view with the same coverage, and the current usage and timeline."""
         await self._commit_state(self.state, self.total)
