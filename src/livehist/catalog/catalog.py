@@ -121,15 +121,21 @@ class Catalog:
     ) -> DatasetInfo:
         """An unchanged file list keeps its manifest, and with it its plans and the clients' copies."""
         key = name, user, hashlib.sha256(await run_gil_bound(encode, (files, origin, unopened_file_count))).digest()
-        if known := self._unregistered_by_blob.get(blob := self._unregistered_blobs.get(key, "")):
-            self._unregistered_by_blob[blob] = known  # This restarts its retention.
-            return replace(known, origin=None)
+        if known := self.retain_file_list(self._unregistered_blobs.get(key, "")):
+            return known
         async with self.manifests.store_manifest(name, user, files, FILE_LIST_OWNER) as stored:
             info = replace(stored, unopened_file_count=unopened_file_count)
             self._unregistered_blobs[key] = info.manifest_blob
             self._unregistered_by_blob[info.manifest_blob] = replace(info, origin=origin)  # It pins a skim's files.
         self._new_bytes_by_user[user] += sum_blob_bytes([info.manifest_blob])
         return info
+
+    def retain_file_list(self, manifest_blob: str) -> DatasetInfo | None:
+        """Return a result of `add_unregistered_dataset` unless it has expired, and restart its retention."""
+        if (info := self._unregistered_by_blob.get(manifest_blob)) is None:
+            return None
+        self._unregistered_by_blob[manifest_blob] = info
+        return replace(info, origin=None)
 
     def get_unregistered_dataset(self, name: str, manifest_blob: str, user: str) -> DatasetInfo:
         """Return a result of `user`'s `ResolveFiles`."""

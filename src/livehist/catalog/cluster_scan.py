@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import contextlib
 import glob
 import itertools
 import posixpath
@@ -9,6 +10,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec import Raw
 from msgspec.structs import replace
 
 from livehist.catalog.friend_pairing import ListedFiles
@@ -25,6 +27,7 @@ from livehist.catalog.manifests import (
     raise_problems,
     select_readable_files,
 )
+from livehist.catalog.recent_resolutions import FileStamps, collect_stamps
 from livehist.catalog.root_history import RootHistory
 from livehist.catalog.url_indexes import UrlCache
 from livehist.errors import RegistrationError, UnavailableError
@@ -197,6 +200,7 @@ class ClusterScan:
         self.described_count = 0
         self.total_count = 0
         self.unlisted_roots: set[str] = set()
+        self.stamps: FileStamps | None = None  # Of the files of `resolve_files`, if they show that it is still valid.
 
     def list_roots(self) -> set[str]:
         """Return the storage roots that were scanned. One that the administrator has forgotten is not among them."""
@@ -241,16 +245,36 @@ class ClusterScan:
             )
             for root, item in descriptions.items():
                 item.extend(replace(required[root], files=required[root].files + further[root].files))
+                item.add_stamps(further[root].stamp_sum)
                 required_files.setdefault(root, []).extend(step_required[root])
             if unopened_count and _count_events(required_files, descriptions) >= (max_events or 0):
                 break
         await self._hash_uncompared_files(descriptions, listings, url_cache)
+        if not (problems or unopened_count or any(item.has_resolved_links for item in listings.values())):
+            self.stamps = await run_gil_bound(collect_stamps, patterns, descriptions)
         if skips_unreadable:
             problems += sorted(list_read_problems(descriptions))
             descriptions = await run_gil_bound(omit_unreadable_files, required_files, descriptions)
         files = await run_gil_bound(combine_replicas, descriptions, False)
         file_indexes = await run_gil_bound(index_matches, len(patterns), _list_matches(listings), files)
         return files, Resolution(file_indexes, problems, unopened_count)
+
+    async def has_stamps(self, stamps: FileStamps) -> bool:
+        """Return whether exactly the roots of `stamps` are reachable, and all of their files are unchanged."""
+        problems, total = await self._locate_roots((), require_all_sites=False), Descriptions()
+        if problems or self.list_roots() - {EXTERNAL_ROOT} != stamps.files_by_root.keys():
+            return False
+
+        async def read_stamps(site: str, roots: list[str]) -> None:
+            payload = encode({root: Raw(stamps.files_by_root[root]) for root in roots})
+            response = await self._call_site(site, ScanSite("describe", roots, ScanDepth.STAMP), payload)
+            for item in decode(response, dict[str, Descriptions]).values():
+                total.extend(item)
+
+        with contextlib.suppress(RegistrationError):  # A scan may do without that root, or names it.
+            await run_all(itertools.starmap(read_stamps, self._group_by_site(stamps.files_by_root).items()))
+            return total.stamp_sum == stamps.stamp_sum
+        return False
 
     async def _list_unmatched_patterns(
         self, patterns: Sequence[FilePattern], listings: Mapping[str, Listing]

@@ -53,6 +53,8 @@ def check_metadata(dataset: object, metadata: Mapping[str, Any] | None) -> dict[
 
 def add_local_path(item: FilePattern) -> FilePattern:
     """Add the absolute form of a relative pattern whose first component exists in the working directory."""
+    if item.pattern.startswith("/"):
+        return item
     pattern = item.pattern if is_explicit_path(item.pattern) else os.path.normpath(item.pattern)
     if is_absolute(pattern) or not glob.glob(translate_brackets(pattern.partition("/")[0])):
         return item

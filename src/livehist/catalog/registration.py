@@ -1,6 +1,7 @@
 """The requests that scan storage: registration, refresh, verification and the resolution of unregistered files."""
 
 import functools
+import hashlib
 import itertools
 from collections import defaultdict
 from collections.abc import Sequence
@@ -20,6 +21,7 @@ from livehist.catalog.names import (
     MAX_NAME_LENGTH,
     CatalogEntry,
 )
+from livehist.catalog.recent_resolutions import RecentResolution, create_resolution_cache
 from livehist.catalog.repetitions import have_equal_patterns, omit_files_of_other_paths
 from livehist.catalog.scan_table import RunScan
 from livehist.catalog.skim_patterns import match_skim
@@ -81,6 +83,7 @@ class Registrar:
     def __init__(self, catalog: Catalog, blobs: ReplicatedBlobStore) -> None:
         self._catalog = catalog
         self._blobs = blobs
+        self._resolutions = create_resolution_cache()
         self._request_numbers = itertools.count()
         self._last_change_by_name: dict[str, int] = {}  # The number of the request, in their order of arrival.
 
@@ -219,6 +222,13 @@ class Registrar:
 
     async def _resolve_files(self, request: ResolveFiles, payload: Buffer, user: str, scan: ClusterScan) -> Reply:
         _check_registration(RegisterDataset(name := request.name))
+        known = self._resolutions.get(key := (user, encode(request), hashlib.sha256(payload).digest()))
+        if (
+            known
+            and await scan.has_stamps(known.stamps)
+            and (info := self._catalog.retain_file_list(known.manifest_blob))
+        ):
+            return Reply(Datasets([info]), [known.encoded_resolution])
         patterns = await run_gil_bound(_decode_all_patterns, payload)
         datasets = self._catalog.entries.list_datasets(user)
         skim_files, origin = await match_skim(patterns, datasets, self._catalog.get_manifest)
@@ -232,7 +242,10 @@ class Registrar:
                 files, resolution = await scan.resolve_files(patterns, self._catalog.known_roots, url_cache, request)
                 await self._catalog.url_indexes.retain_scans(url_cache, files)
         info = await self._catalog.add_unregistered_dataset(name, user, files, origin, resolution.unopened_file_count)
-        return Reply(Datasets([info]), [await run_gil_bound(encode, resolution)])
+        content = await run_gil_bound(encode, resolution)
+        if scan.stamps:
+            self._resolutions[key] = RecentResolution(scan.stamps, info.manifest_blob, content)
+        return Reply(Datasets([info]), [content])
 
     async def _check_files(self, payload: Buffer, user: str, scan: ClusterScan) -> CheckedFiles:
         patterns = await run_gil_bound(_decode_patterns, payload)

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 import os
 import sys
 import uuid
@@ -112,7 +113,6 @@ class Fileset:
         self.paths_by_dataset: dict[str, DatasetPaths] = {}
         self.resolved: dict[str, ResolvedFiles] = {}
         self._datasets = datasets
-        self._file_by_path: dict[tuple[str, str], FileRecord] = {}  # By data set and path.
 
     @classmethod
     def parse(cls, source: Any, treename: str | None, max_pattern_count: int | None = None) -> Self:
@@ -136,7 +136,8 @@ class Fileset:
             raise classify_problem(problems[0])(f"no file of the fileset can be opened:\n{_join_problems(problems)}")
         if problems:
             warnings.warn(f"skipbadfiles: the result lacks these files:\n{_join_problems(problems)}", stacklevel=2)
-        self.skipped_files, self._file_by_path = problems, {}
+        self.skipped_files = problems
+        vars(self).pop("_file_by_path", None)
         self.paths_by_dataset = {name: self._build_paths(name) for name in self.resolved}
 
     def build_entries(self) -> dict[str, FilesetEntry]:
@@ -153,20 +154,27 @@ class Fileset:
 
     def _build_paths(self, dataset: str) -> DatasetPaths:
         """A file that several patterns match has the first path that names it."""
-        patterns, resolved = self._datasets[dataset].patterns, self.resolved[dataset]
+        resolved = self.resolved[dataset]
         counts = Counter(index for indexes in resolved.resolution.file_indexes for index in indexes)
         if names := [resolved.files[index].name for index, count in counts.items() if count > 1]:
             message = f"data set {dataset!r} lists these files more than once, and each counts once, unlike in coffea"
             warnings.warn(f"{message}:\n{_join_problems(names)}", stacklevel=2)
         path_by_name: dict[str, str] = {}
-        for item, indexes in zip(patterns, resolved.resolution.file_indexes, strict=True):
-            for file in map(resolved.files.__getitem__, indexes):
-                self._file_by_path[dataset, path := _build_path(item.pattern, file.name)] = file
-                if path_by_name.get(file.name, file.name) == file.name:
-                    path_by_name[file.name] = path
-        paths = DatasetPaths.from_paths(path_by_name)
-        self._file_by_path |= {(dataset, paths.get_path(file.name)): file for file in resolved.files}
-        return paths
+        for path, file in self._iter_matches(dataset):
+            if path_by_name.get(file.name, file.name) == file.name:
+                path_by_name[file.name] = path
+        return DatasetPaths.from_paths(path_by_name)
+
+    def _iter_matches(self, dataset: str) -> Iterator[tuple[str, FileRecord]]:
+        resolved = self.resolved[dataset]
+        for item, indexes in zip(self._datasets[dataset].patterns, resolved.resolution.file_indexes, strict=True):
+            for index in indexes:
+                yield _build_path(item.pattern, resolved.files[index].name), resolved.files[index]
+
+    @functools.cached_property
+    def _file_by_path(self) -> dict[tuple[str, str], FileRecord]:
+        """By data set and path."""
+        return {(dataset, path): file for dataset in self.resolved for path, file in self._iter_matches(dataset)}
 
     def get_file(self, dataset: str, path: str) -> FileRecord | None:
         return self._file_by_path.get((dataset, path))

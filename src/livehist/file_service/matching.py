@@ -87,7 +87,8 @@ def match_patterns(root: StorageRoot | None, patterns: list[str]) -> Listing:
         """Return the logical names, and the items for `Listing.outside_matches`."""
         if not is_absolute(pattern):
             return list_permitted_names(pattern, False), []
-        pattern, prefix = align_spellings(pattern)
+        pattern, prefix = align_spellings(spelling := pattern)
+        listing.has_resolved_links |= pattern != spelling
         names = [name for item in make_relative(pattern, prefix) for name in list_permitted_names(item, True)]
         if not names or not has_wildcard_above(pattern, prefix):
             return names, []

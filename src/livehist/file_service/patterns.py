@@ -106,9 +106,9 @@ def matches_name(pattern: str, name: str) -> bool:
 
 def is_literal_match(pattern: str, name: str) -> bool:
     """Return whether `pattern`, which has matched the logical name `name`, spells it out and is no glob."""
-    path = strip_credentials(pattern)
-    is_glob = has_wildcards(pattern) if is_url(pattern) else glob.has_magic(path)
-    return not is_glob or f"/{path}".endswith(f"/{name}")
+    if f"/{strip_credentials(pattern)}".endswith(f"/{name}"):
+        return True
+    return not (has_wildcards(pattern) if is_url(pattern) else glob.has_magic(pattern))
 
 
 def prefer_literal_names(pattern: str, names: Collection[str]) -> Collection[str]:

@@ -24,7 +24,7 @@ from livehist.file_service.index_mirror import load_stored_index
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.read_queue import ReadQueue
-from livehist.file_service.recent_scans import RecentScans
+from livehist.file_service.recent_scans import RecentScans, read_root_stamps, sum_stamps
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.file_service.user_processes import UserProcesses, UserSession
@@ -198,12 +198,16 @@ class FileService:
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions, deadline = Descriptions(), get_time() + MAX_DESCRIBE_SECONDS
+        if root is not None and depth is ScanDepth.STAMP:
+            stamps = await read_root_stamps(root, names := [file.name for file in files], self._read_queues[root_name])
+            return Descriptions(stamp_sum=sum_stamps(zip(names, stamps, strict=True)))
         if root is not None and depth is ScanDepth.HEADER:
-            descriptions.files, files = await self._recent_scans.split_files(root, files, self._read_queues[root_name])
+            descriptions, files = await self._recent_scans.split_files(root, files, self._read_queues[root_name])
         tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
         remaining_tasks, scanners = iter(tasks), self._select_scanners(root, user)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
+            descriptions.add_stamps(sum_stamps([(task.name, result.stamp)]) if root and result.stamp else None)
             if result.file is None:
                 problem = f"{strip_credentials(task.name)}{origin}: {result.error}"
                 if result.is_internal_error:  # As a problem of the file, it would let `check_files` omit intact events.

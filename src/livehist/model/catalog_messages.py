@@ -18,6 +18,7 @@ MAX_CONCURRENT_URL_SCANS = 16
 class ScanDepth(enum.IntEnum):
     """How much of a file a scan must read. A small file, or one that its stamp cannot identify, is always hashed."""
 
+    STAMP = -1  # Nothing. The result has only its `stamp_sum`.
     HEADER = 0  # What a `FileRecord` needs. A large basket index under a storage root is left for its first use.
     REFRESH = 1  # The same, but every byte of a known file whose stamp may hide a modification.
     INDEX = 2
@@ -50,6 +51,7 @@ class Listing(Struct):
     outside_matches: list[tuple[int, str]] = []
     has_only_replicas: bool | Literal["inferred"] = False
     verifies_checksums: bool = False
+    has_resolved_links: bool = False  # A pattern leads through a symbolic link outside the root, which may change.
     denial: str = ""  # Why the user's credential could not look up some logical name, which then has no match here.
 
 
@@ -85,6 +87,7 @@ class Descriptions(Struct):
     """Each requested file has either a record in `files` or a message that names it in `problems`.
 
     A file service that runs out of time returns the (name, tree) of the others as `postponed`.
+    `stamp_sum` is from `sum_stamps`, unless the stamp of some file does not identify its record.
     """
 
     files: list[FileRecord] = []
@@ -92,6 +95,7 @@ class Descriptions(Struct):
     indexes: dict[str, bytes] = {}  # By `FileRecord.index_digest`.
     outages: list[Outage] = []  # Some of the `problems`.
     postponed: list[tuple[str, str]] = []
+    stamp_sum: int | None = 0
 
     def extend(self, other: "Descriptions") -> None:
         self.files += other.files
@@ -99,6 +103,10 @@ class Descriptions(Struct):
         self.outages += other.outages
         self.postponed += other.postponed
         self.indexes |= other.indexes
+        self.add_stamps(other.stamp_sum)
+
+    def add_stamps(self, stamp_sum: int | None) -> None:
+        self.stamp_sum = None if self.stamp_sum is None or stamp_sum is None else (self.stamp_sum + stamp_sum) % 2**64
 
 
 class ProbeFileService(Message):

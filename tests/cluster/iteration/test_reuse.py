@@ -1,6 +1,7 @@
 """`reuse=True` equals a full run bit for bit, and processes only what earlier results lack."""
 
 import functools
+import os
 import random
 import runpy
 import sys
@@ -149,6 +150,33 @@ def test_runner_processes_only_added_files(client, root):
         fileset = {"dy": [str(root / f"dy/{index}.root") for index in range(file_count)]}
         view = runner.submit(fileset, analyses.fill_histogram, treename="Events").result()
         assert (view.outputs["count"], count_new_events(view)) == (1000 * file_count, expected_count)
+
+
+def test_repeated_file_list_notices_a_changed_or_deleted_file(client, root):
+    paths = [root / f"listed/{index}.root" for index in range(2)]
+    for seed, path in enumerate(paths):
+        write_events(path, seed)
+
+    def run_query():
+        view = client.submit(lambda events: [int(events.seed[0])], {"listed": paths}, reuse=True).result()
+        return view.outputs, view.info.datasets[0].manifest_blob
+
+    assert run_query() == run_query()
+    times = paths[1].stat()
+    write_events(paths[1], seed=2)
+    os.utime(paths[1], ns=(times.st_atime_ns, times.st_mtime_ns))
+    assert run_query()[0] == [0, 2]
+    paths[0].unlink()
+    with pytest.raises(livehist.RegistrationError, match="matches no file"):
+        run_query()
+
+
+def test_repeated_file_list_follows_a_changed_link(client, root, tmp_path):
+    for seed in range(2):
+        write_events(root / f"version{seed}/0.root", seed)
+        (tmp_path / "latest").unlink(missing_ok=True)
+        (tmp_path / "latest").symlink_to(root / f"version{seed}")
+        assert client.submit(lambda events: int(events.seed[0]), [tmp_path / "latest/0.root"]).result().outputs == seed
 
 
 def test_runner_recomputes_only_the_data_set_that_has_changed(client, root):
