@@ -25,6 +25,10 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Joining tiny files](joined-files.md)
 - [One scheduling model](scheduling-model.md)
 - [Workers own the order](worker-order.md)
+- [Manifests as columns, and grants by reference](columnar-manifests.md)
+- [Turns for jobs with small shares](site-rotation.md)
+- [What a non-local read costs](transfer-cost.md)
+- [Why scans waited on 480 workers](short-queries-under-load.md)
 - [Packet size, locality and stragglers](packet-policies.md)
 - [A job's last chunks](last-chunks.md)
 - [Short queries on one large worker](short-queries.md)

@@ -46,7 +46,9 @@ Ten other workloads of `benchmarks.virtual_faults` were equal or up to 5% faster
 
 Without the trial read, a cluster that only scans never transfers, and so never learns. That read is wasted once per site where transfers are slow.
 
-REALSKEW
+With real processes on one busy machine, six workers had one core each, and one stored 62 of 72 files of 16 MB. An analysis of 20 ns per byte took 20.9, 20.1 and 20.7 s
+before these changes, with no byte moved. It now takes 5.4, 4.8 and 5.0 s, with 75 to 79% moved. One of 4 ns per byte moved at most 1%, and took 7.7 to 9.1 s
+against 7.8 to 8.7 s. The versions ran one after the other.
 
 ## A slow storage server
 
