@@ -365,11 +365,10 @@ class MasterMachine(Parent[ClusterJob]):
         for site in self._grants.select_sites(job, self.children, now, only_site):
             limits = self._grants.compute_limits(job, site, len(self._job_directives.get(site.name, ())))
             if (count := count_grant_chunks(job, site.name, limits)) and self._prepare_job(job, now):
-                self._grants.record_grant(job, site, now)
                 job.has_turn = limits.is_turn
-                self._grant_planned_chunks(job, site, count)
+                self._grant_planned_chunks(job, site, count, now)
 
-    def _grant_planned_chunks(self, job: ClusterJob, site: Child, count: int) -> None:
+    def _grant_planned_chunks(self, job: ClusterJob, site: Child, count: int, now: float) -> None:
         availability = job.availability
         if (local := availability.local_by_site.get(site.name)) is None:
             return
@@ -385,6 +384,7 @@ class MasterMachine(Parent[ClusterJob]):
                 job, site, availability.usable_by_replica, stored, local_count
             )
         if chunks:
+            self._grants.record_grant(job, site, len(chunks), now)
             self._send_grant(job, site, chunks, is_concentrated=is_concentrated)
 
     def _send_grant(

@@ -28,6 +28,7 @@ SHARE_INTERVAL_SECONDS = 0.25
 MAX_SHARES_PER_SECOND = 500  # Bounds the leader's CPU time, like the next.
 MAX_TURNS_PER_SECOND = 170  # Of all confined jobs. Each turn ends with a view.
 MIN_TURN_SECONDS = 4.0
+MIN_TURN_CHUNKS_PER_SLOT = 1.5  # Of all jobs together, however long a chunk takes.
 FIRST_TURN_CHUNKS = 8  # They show the job's cost.
 
 
@@ -48,12 +49,12 @@ class GrantSizer:
         self._unknown_jobs: set[PlannedJob] = set()
         self._rotation = SiteRotation()
         self._turn_seconds = MIN_TURN_SECONDS
-        self._updated_at = -math.inf
+        self._update_due_at = -math.inf
 
     def update_shares(self, sites: Mapping[str, Child], jobs: Collection[PlannedJob], now: float) -> None:
-        if now < self._updated_at + max(SHARE_INTERVAL_SECONDS, len(jobs) / MAX_SHARES_PER_SECOND):
+        if now < self._update_due_at:
             return
-        self._updated_at = now
+        self._update_due_at = now + max(SHARE_INTERVAL_SECONDS, len(jobs) / MAX_SHARES_PER_SECOND)
         self._turn_seconds = min(max(MIN_TURN_SECONDS, len(jobs) / MAX_TURNS_PER_SECOND), WINDOW_SECONDS)
         self._unknown_jobs = {job for job in jobs if job.ledger.holders and not _has_known_cost(job)}
         self._rotation.update_jobs(jobs, sum(site.slot_count for site in sites.values()))
@@ -86,12 +87,12 @@ class GrantSizer:
             for name in self._rotation.select_sites(job, ready, self._demands, not _has_known_cost(job), now)
         ]
 
-    def record_grant(self, job: PlannedJob, site: Child, now: float) -> None:
+    def record_grant(self, job: PlannedJob, site: Child, chunk_count: int, now: float) -> None:
         """Call this before the chunks are assigned."""
         if self._is_confined(job) and not job.is_working(site.name):
             job.confinement_factor = len(job.planned) / (1 + sum(map(job.is_working, job.ledger.holders)))
             self._demands[site.name] += _compute_demand(job, site)
-        self._rotation.record_grant(job, site.name, now)
+        self._rotation.record_grant(job, site.name, chunk_count, now)
 
     def _is_confined(self, job: PlannedJob) -> bool:
         return self._rotation.is_confined(job, 0 if _has_known_cost(job) else len(self._unknown_jobs))
@@ -109,8 +110,12 @@ class GrantSizer:
                 0.0,
                 max(job_count, LOOKAHEAD_JOB_COUNT * (len(self._unknown_jobs) - 1)),
             )
-        if self._is_confined(job) and (not rate or self._rotation.is_full(site)):
-            turn_count = share * rate * self._turn_seconds if rate else FIRST_TURN_CHUNKS
+        if self._is_confined(job) and self._rotation.is_full(site, not rate):
+            turn_count = (
+                share * max(rate * self._turn_seconds, MIN_TURN_CHUNKS_PER_SLOT * site.slot_count)
+                if rate
+                else FIRST_TURN_CHUNKS
+            )
             return GrantLimits(min(math.ceil(turn_count), MAX_GRANT_CHUNKS), MAX_GRANT_CHUNKS, is_turn=True)
         window = share * min(site.slot_count + rate * WINDOW_SECONDS, MAX_UNFINISHED_CHUNKS)
         lookahead = LOOKAHEAD_CHUNKS / job_count * min(1.0, LOOKAHEAD_JOB_COUNT / job_count)

@@ -30,11 +30,18 @@ class SiteRotation:
     def __init__(self) -> None:
         self._min_spread_priority = 0.0
         self._job_counts = Counter[str]()  # By site: the jobs with unfinished chunks there.
+        self._chunk_counts = Counter[str]()  # By site: those chunks.
 
     def update_jobs(self, jobs: Collection[PlannedJob], slot_count: int) -> None:
         widths = np.minimum(1.0, np.array([job.unfinished_count for job in jobs]) / max(1, slot_count))
         self._min_spread_priority = _find_spread_priority(np.array([job.priority for job in jobs]), widths)
-        self._job_counts = Counter(name for job in jobs for name in job.ledger.holders if job.is_working(name))
+        self._job_counts.clear()
+        self._chunk_counts.clear()
+        for job in jobs:
+            for name in filter(job.is_working, job.ledger.holders):
+                holder = job.ledger.holders[name]
+                self._job_counts[name] += 1
+                self._chunk_counts[name] += len(holder.held) - len(holder.reported.finished)
 
     def may_grant(self, job: PlannedJob, sites: Iterable[Child], now: float) -> bool:
         """Return False if `select_sites` would return none."""
@@ -44,7 +51,7 @@ class SiteRotation:
         self, job: PlannedJob, sites: Mapping[str, Child], demands: Mapping[str, float], is_unknown: bool, now: float
     ) -> list[str]:
         """Return those of `sites` at which the confined `job` may get a grant. `demands` are their total priorities."""
-        open_names = [] if is_unknown else [name for name, site in sites.items() if not self.is_full(site)]
+        open_names = [name for name, site in sites.items() if not self.is_full(site, is_unknown)]
         if open_names or not sites or _is_in_turn(job, now):
             return open_names
         loads = {name: self._job_counts[name] if is_unknown else demands.get(name, 0.0) for name in sites}
@@ -58,12 +65,18 @@ class SiteRotation:
         is_small = job.priority < self._min_spread_priority or unknown_job_count > MAX_UNKNOWN_JOB_COUNT
         return is_small and job.unfinished_count > MIN_CONFINED_CHUNKS
 
-    def record_grant(self, job: PlannedJob, site: str, now: float) -> None:
+    def record_grant(self, job: PlannedJob, site: str, chunk_count: int, now: float) -> None:
         """Call this before the chunks are assigned."""
         self._job_counts[site] += not job.is_working(site)
+        self._chunk_counts[site] += chunk_count
         job.turn_site, job.turn_deadline = site, now + TURN_TIMEOUT_SECONDS
 
-    def is_full(self, site: Child) -> bool:
+    def is_full(self, site: Child, is_unknown: bool = False) -> bool:
+        """For a job whose cost `is_unknown`, a chunk for each slot is enough: a burst is faster than sites' reports."""
+        if self._chunk_counts[site.name] < site.slot_count:
+            return False
+        if is_unknown:
+            return True
         is_busy = site.report.busy_slot_count >= MIN_BUSY_FRACTION * site.slot_count
         return self._job_counts[site.name] >= (constants.SATURATED_JOB_COUNT if is_busy else MAX_IDLE_SITE_JOB_COUNT)
 

@@ -68,3 +68,33 @@ def test_jobs_at_a_crowded_site_take_whole_packets_from_the_roots_in_turn():
         assert (len(grant), len(roots)) == (40, 2)
         granted_roots += roots
     assert sorted(granted_roots) == sorted(ROOTS)
+
+
+def start_jobs_at_six_sites(job_count, chunk_count, slot_count, chunk_seconds):
+    """Return the jobs, and the number of chunks that each has at each site."""
+    machine, names = MasterMachine("master", 1, {}, list("abcdef")), "abcdef"
+    for name in names:
+        FakeChild(machine, name, slot_count)
+    spec, plan = build_job(names[index % len(names)] for index in range(chunk_count))
+    jobs = [ClusterJob(replace(spec, id=str(index), user=str(index)), BitMap(), Usage()) for index in range(job_count)]
+    for index, job in enumerate(jobs):
+        if chunk_seconds is not None:
+            costs = machine._history.get_costs(job.spec.user, job.query_name)
+            costs.estimates["earlier"] = build_estimate(chunk_seconds)
+        job.set_plan(plan)
+        machine.start_job(job, now=index / 500)
+        machine.tick(now=index / 500)
+    return machine, [[len(job.compute_unfinished(name)) for name in names] for job in jobs]
+
+
+@pytest.mark.parametrize("chunk_seconds", [None, 1.0, 100.0])
+def test_late_jobs_of_a_large_burst_get_one_site_each_and_all_sites_equally_often(chunk_seconds):
+    _, counts = start_jobs_at_six_sites(450, 1200, 100, chunk_seconds)
+    assert {sum(map(bool, item)) for item in counts[300:]} == {1}
+    assert [sum(map(bool, column)) for column in zip(*counts[300:], strict=True)] == pytest.approx([25] * 6, abs=15)
+
+
+@pytest.mark.parametrize("chunk_seconds", [None, 100.0])
+def test_burst_of_small_jobs_has_a_chunk_for_every_slot(chunk_seconds):
+    _, counts = start_jobs_at_six_sites(400, 60, 2000, chunk_seconds)
+    assert min(map(sum, zip(*counts, strict=True))) >= 2000
