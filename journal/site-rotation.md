@@ -23,13 +23,13 @@ fallen, but the fixed rates filled the time that this freed.
 process needs 28 to 59 ms per submission, so most of that time is spent on the queries that already run. The first 500 of a burst from a faster client cost 5.8 ms each with that
 work included, and a burst of 60 costs 2.7 to 3.8 ms each.
 
-BENCHRESULT
-
 ## Details that mattered
 
 - A trial's priority is millions of times that of a long job, so a plain share would confine everything else. Higher priorities therefore count as equal to the job's own.
 - A job at one of six sites needs six times its priority there. That factor stops below the priority of a short job, which would let it preempt.
 - Each job's first plan borrows from the planner's budget. A burst of 1,000 left a debt of 50 s, in which no job was planned at all. The debt is now bounded.
+- At first, a burst of new jobs got eight chunks each whatever the cluster's size, and turns had only 4 s of work. With long chunks, both left slots idle. A site now takes any
+  job until it has a chunk for every slot.
 - A turn expires after 15 s, so chunks that are stuck at one site do not keep a job from the others.
 
 ## The next limit
