@@ -66,6 +66,7 @@ PathArgument = str | os.PathLike[str]
 
 # The workers that these start have this process's hash secret.
 _LOCAL_WORKER_MODULES = frozenset({"livehist.deploy.local_cluster", "livehist.local.run"})
+_GZIP_MAGIC = b"\x1f\x8b"  # Such a file shows no path, and packages have megabytes of them.
 _MAX_EVALUATED_GLOBAL_BYTES = 16 << 20  # A word in a string may only resemble the name of a sample of events.
 
 
@@ -148,7 +149,8 @@ def build_bundle(
         segments,
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
-    texts = [*variables.values(), *(content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)]
+    small_files = (content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)
+    texts = [*variables.values(), *(content for content in small_files if not content.startswith(_GZIP_MAGIC))]
     encoded_strings = [text.encode(errors="replace") for text in strings]
     query_environment = QueryEnvironment(
         variables,

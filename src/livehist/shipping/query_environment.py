@@ -155,7 +155,8 @@ def list_ambiguous_paths(
         top_level_names = {os.fsdecode(name).rstrip("/") for name in _list_entries(bytes(directory))}
         for name, path in shipped_paths.items():
             other = directory / name if name.partition("/")[0] in top_level_names else path
-            if name not in module_paths and other != path and other.is_file() and not filecmp.cmp(other, path, False):
+            is_other_file = name not in module_paths and other != path and other.is_file() and not other.samefile(path)
+            if is_other_file and not filecmp.cmp(other, path, False):
                 ambiguous[prefix + os.fsencode(name)] = bytes(other)
     return ambiguous
 
