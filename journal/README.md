@@ -81,6 +81,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 - [Starting an executor](executor-start.md)
 - [A template that forks before it is warm](deferred-warm-up.md)
+- [Evaluating corrections on arrays](array-corrections.md)
 - [Allocator, garbage collector and start-up of executors](executor-memory.md)
 - [What an executor repeats for every chunk](executor-overhead.md)
 - [Confining executors](executor-isolation.md)

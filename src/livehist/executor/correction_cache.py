@@ -4,6 +4,7 @@ Analyses keep their corrections in global dicts, which are restored before each 
 The keys here are contents, so no entry becomes stale, and using a value does not change its results.
 """
 
+import functools
 import gzip
 import io
 import operator
@@ -101,6 +102,24 @@ def _load_set(text: str) -> tuple[Any, int]:
     return _parse_text(text), len(text)
 
 
+@cached(LRUCache(MAX_CACHED_JSON_LENGTH, operator.itemgetter(1)), lock=threading.Lock())
+def _index_set(text: str) -> tuple[dict[tuple[str, bool], msgspec.Raw], int]:
+    """Return the JSON of each correction, by its name and whether it is a compound one, and their size in the cache."""
+    json_by_key: dict[tuple[str, bool], msgspec.Raw] = {}
+    with suppress(UnsupportedInputError, msgspec.DecodeError):
+        lazy_set = _load_set(text)[0]
+        lazy_set = lazy_set if isinstance(lazy_set, _LazyCorrectionSet) else _LazyCorrectionSet(text)
+        json_by_key |= {(name, False): item for name, item in lazy_set._json_by_name.items()}
+        json_by_key |= {(msgspec.json.decode(item, type=_Header).name, True): item for item in lazy_set._compound_json}
+    return json_by_key, len(text)
+
+
+@cached(LRUCache(MAX_CACHED_JSON_LENGTH, len), lock=threading.Lock())
+def _find_json(text: str, name: str, is_compound: bool) -> bytes:
+    check_supported(item := _index_set(text)[0].get((name, is_compound)))
+    return bytes(item or b"")
+
+
 def _read_text(filename: Any) -> str:
     check_supported(type(filename) is str and filename.endswith(".json.gz"))
     return _decompress_text(Path(filename).read_bytes())
@@ -117,7 +136,11 @@ def install_correction_cache() -> ExitStack:
         return ExitStack()
     from correctionlib import highlevel  # correctionlib is optional.
 
+    from livehist.executor.correction_arrays import evaluate_arrays
+
     paths: dict[Any, Any] = {
+        (highlevel.Correction, "evaluate"): functools.partial(evaluate_arrays, _find_json),
+        (highlevel.CompoundCorrection, "evaluate"): functools.partial(evaluate_arrays, _find_json),
         (highlevel, "open_auto"): _read_text,
         (highlevel.CorrectionSet, "__init__"): _initialize_set,
         (highlevel.CorrectionSet, "__setstate__"): lambda self, state: _initialize_set(self, state["_data"]),
