@@ -18,6 +18,7 @@ from benchmarks.process_usage import measure_usage
 from benchmarks.reference import check_outputs
 from benchmarks.uneven.analyses import process_variations, process_variations_200mb
 from benchmarks.workloads import process_typical
+from livehist.model.client_messages import OutputSelection
 
 
 def fill_every_bin(events, megabytes):
@@ -36,6 +37,8 @@ ANALYSES = {
     "500MB": functools.partial(fill_every_bin, megabytes=500),
     "2GB": functools.partial(fill_every_bin, megabytes=2000),
 }
+SLICES = [OutputSelection(("bins",), (0, "keep")), OutputSelection(("variations",), (0, "keep", "keep"))]
+SELECTIONS = {"whole": None, "selected": SLICES}
 STAGES = ("all chunks processed", "last batch received", "status complete")
 
 
@@ -47,7 +50,9 @@ def parse_arguments():
     parser.add_argument("--sites", type=int, default=len(SITES))
     parser.add_argument("--workers-per-site", type=int, default=3)
     parser.add_argument("--masters", type=int, default=3)
-    parser.add_argument("--watch", action="store_true", help="fetch every live view, and not only the result")
+    parser.add_argument(
+        "--watch", choices=SELECTIONS, help="fetch every live view, or one slice of it, before the result"
+    )
     parser.add_argument("--repeats", type=int, default=3, help="timed runs, after a first one")
     return parser.parse_args()
 
@@ -67,10 +72,15 @@ def main():
         for _ in range(1 + arguments.repeats):
             with measure_usage(cluster):
                 query = client.submit(analysis, dataset.name)
-                *_, view = query.iter_views() if arguments.watch else [query.result()]
+                view, view_seconds = None, []
+                for view in query.iter_views(SELECTIONS[arguments.watch]) if arguments.watch else ():
+                    view_seconds.append(f"{time.time() - view.info.submitted_at:.1f}")
+                view = view if arguments.watch == "whole" else query.result()
                 seconds = time.time() - view.info.submitted_at
             check_outputs(view.outputs, expected_outputs)
             events = {text: event_seconds for event_seconds, text in query.get_timeline() if text in STAGES}
+            if view_seconds:
+                print(f"views at {', '.join(view_seconds)}")
             tail_seconds.append(seconds - min(events.values()))
             print("; ".join(f"{text} {value:.2f}" for text, value in {**events, "received": seconds}.items()))
     print(f"last chunk to client: {statistics.median(tail_seconds[1:]):.2f} s")
