@@ -79,6 +79,7 @@ class FlushSchedule:
         self._straggler_epoch_count = 0
         self._sample_site = ""  # That of the last sample, until its batch arrives.
         self._next_review_at = self._next_sample_at = -math.inf
+        self._sample_cycle_seconds = 0.0  # For a huge result, the interval that its last sample's speed allows.
 
     def get_order(self, site: str) -> FlushOrder:
         return self._sites[site].order
@@ -96,6 +97,8 @@ class FlushSchedule:
             self._sample_site, sampled_at = "", self._sites[site].sampled_at
             interval = max(MAX_SAMPLE_INTERVAL_SECONDS, (now - sampled_at) / MAX_SAMPLE_DUTY_CYCLE)
             self._next_sample_at = min(self._next_sample_at, sampled_at + interval)
+            is_huge = self.sample_bytes > MAX_SAMPLE_INTERVAL_SECONDS * MAX_SAMPLE_BYTES_PER_SECOND
+            self._sample_cycle_seconds = interval * is_huge
 
     def tick(self, job_count: int, now: float, silent_sites: Container[str] = ()) -> None:
         if self._sample_site in silent_sites:  # Another site must provide the next view.
@@ -124,7 +127,7 @@ class FlushSchedule:
             site.flushed_at, site.flushed_slot_seconds = now, self._job.usage.slot_seconds
             if is_large:  # Its batch gives the next view.
                 self._next_sample_at = max(self._next_sample_at, now + self.max_sample_interval)
-        elif now >= self._next_sample_at and (self.needs_large_samples or not is_large):
+        elif self._is_sample_due(now) and (self.needs_large_samples or not is_large):
             self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
             self._order_sample({name: report for name, report in reports.items() if name not in silent_sites}, now)
         self.update_orders(now)
@@ -149,6 +152,11 @@ class FlushSchedule:
             order, epoch = self._sites[name].order, self._epoch + self._sites[name].epoch_count
             if (order.epoch, order.is_draining) != (epoch, is_draining):
                 self._send_order(name, replace(order, epoch=epoch, is_draining=is_draining), now)
+
+    def _is_sample_due(self, now: float) -> bool:
+        """A huge sample is postponed once if its commit would still be running when the final batch arrives."""
+        is_ending = self._job.finish_seconds < self._sample_cycle_seconds
+        return now >= self._next_sample_at + is_ending * self._sample_cycle_seconds
 
     def _is_draining(self) -> bool:
         """Return whether every chunk that can be read has started, so that an idle site will get no other."""

@@ -67,9 +67,12 @@ def test_unwatched_large_result_has_fewer_epochs():
     assert list_epoch_times(job, schedule, 45) == {"a": [18, 42], "b": [30]}
 
 
-@pytest.mark.parametrize(("transfer_seconds", "expected_seconds"), [(4, 12), (30, 67)])
-def test_next_sample_of_a_huge_result_follows_the_speed_of_the_last(transfer_seconds, expected_seconds):
-    _, schedule = start_schedule(1_999_000_000)
+@pytest.mark.parametrize(
+    ("transfer_seconds", "finish_seconds", "expected_seconds"), [(4, 99, 12), (30, 99, 67), (4, 10, 24)]
+)
+def test_next_sample_of_a_huge_result_follows_the_speed_of_the_last(transfer_seconds, finish_seconds, expected_seconds):
+    job, schedule = start_schedule(1_999_000_000)
+    job.finish_seconds = finish_seconds
     schedule.epoch_interval, schedule._detect_stall, times = 1000, lambda *_: False, []
     for now in range(100):
         schedule.tick(1, now)
