@@ -102,7 +102,7 @@ class RangeDecoder:
 
     def _decode_aligned_values(self, branch: Branch, stream: Stream, offsets: Offsets) -> NDArray[Any] | None:
         """Decode predicted baskets that end with this range in one compiled call. The general path names any fault."""
-        if self._index.is_lzma or (blocks := self._fetcher.find_aligned_blocks(stream.id)) is None:
+        if (blocks := self._fetcher.find_aligned_blocks(stream.id)) is None:
             return None
         dtype, item_size, swap_size = baskets.describe_items(stream.dtype, branch.item_shape)
         content = decode_aligned_baskets(blocks, self._index.tables, self._start, offsets, item_size, swap_size)

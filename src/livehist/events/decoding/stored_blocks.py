@@ -1,7 +1,8 @@
 """Verifies and decompresses all blocks of a column in compiled loops, since a block can take only microseconds.
 
-The loops call the C libraries in the extension modules of numcodecs, deflate and xxhash. They handle blocks of one
-zstd, zlib or LZ4 frame. `compression` decodes all others, and names the fault of a block that a loop has rejected.
+The loops call the C libraries in the extension modules of numcodecs, deflate, imagecodecs and xxhash. They handle
+blocks of one zstd, zlib, LZ4 or verified LZMA frame. `compression` decodes all others, and names the fault of a block
+that a loop has rejected.
 """
 
 import ctypes
@@ -36,21 +37,20 @@ _MAX_FRAME_BYTES = 0xFFFFFF
 _LZ4_CHECKSUM_SIZE = 8
 _ZSTD_BLOCK_BYTES = 128 << 10  # zstd can stop only between blocks, and then needs another copy.
 _ZSTD_RESET_SESSION = 1
-_ZSTD_TAG, _ZLIB_TAG, _LZ4_TAG = (int.from_bytes(tag) for tag in (b"ZS", b"ZL", b"L4"))
+_ZSTD_TAG, _ZLIB_TAG, _LZ4_TAG, _LZMA_TAG = (int.from_bytes(tag) for tag in (b"ZS", b"ZL", b"L4", b"XZ"))
+_LZMA_STREAM_LENGTH = 17  # The 64-bit words of an `lzma_stream`.
 _KEY_START_SIZE, _KEY_END_SIZE = KEY_START.size, KEY_END.size
 
-_zstd, _lz4, _deflate, _xxhash = (
+_zstd, _lz4, _deflate, _lzma, _xxhash = (
     ctypes.CDLL(importlib.import_module(name).__file__)
-    for name in ("numcodecs.zstd", "numcodecs.lz4", "deflate._deflate", "xxhash._xxhash")
+    for name in ("numcodecs.zstd", "numcodecs.lz4", "deflate._deflate", "imagecodecs._lzma", "xxhash._xxhash")
 )
 _zstd.ZSTD_createDCtx.restype = _deflate.libdeflate_alloc_decompressor.restype = ctypes.c_int64
 _XXH3_NAME = "XXH3_64bits_dispatch" if hasattr(_xxhash, "XXH3_64bits_dispatch") else "XXH3_64bits"  # x86 has both.
 _XXH3_ADDRESS = get_function_address(_xxhash, _XXH3_NAME)
-# The items of `_Codecs.addresses`. The last six are the `ZSTD_outBuffer` and the `ZSTD_inBuffer` of a call.
-_RESET_ZSTD, _RUN_ZSTD, _RUN_ZLIB, _RUN_LZ4, _XXH64, _XXH3, _ZSTD_CONTEXT, _ZLIB_CONTEXT, _OUTPUT, _INPUT = (
-    *range(9),
-    11,
-)
+# The items of `_Codecs.addresses`: functions, contexts, a `ZSTD_outBuffer`, a `ZSTD_inBuffer` and an `lzma_stream`.
+_RESET_ZSTD, _RUN_ZSTD, _RUN_ZLIB, _RUN_LZ4, _RESET_LZMA, _RUN_LZMA, _XXH64, _XXH3 = range(8)
+_ZSTD_CONTEXT, _ZLIB_CONTEXT, _OUTPUT, _INPUT, _LZMA_STREAM = 8, 9, 10, 13, 16
 
 _BYTES, _INTEGERS = Array(uint8, 1, "C", readonly=True), Array(int64, 1, "C", readonly=True)
 
@@ -66,6 +66,8 @@ class _Codecs:
             get_function_address(_zstd, "ZSTD_decompressStream"),
             get_function_address(_deflate, "libdeflate_zlib_decompress"),
             get_function_address(_lz4, "LZ4_decompress_safe"),
+            get_function_address(_lzma, "lzma_stream_decoder"),
+            get_function_address(_lzma, "lzma_code"),
             get_function_address(_xxhash, "XXH64"),
             _XXH3_ADDRESS,
         ]
@@ -74,7 +76,8 @@ class _Codecs:
             raise MemoryError
         for free, context in zip((_zstd.ZSTD_freeDCtx, _deflate.libdeflate_free_decompressor), contexts, strict=True):
             weakref.finalize(self, free, ctypes.c_void_p(context))
-        self.addresses = np.array([*functions, *contexts, *[0] * 6], np.int64)
+        self.addresses = np.array([*functions, *contexts, *[0] * (6 + _LZMA_STREAM_LENGTH)], np.int64)
+        weakref.finalize(self, _lzma.lzma_end, self.addresses[_LZMA_STREAM:].ctypes)
 
 
 class _ThreadState(threading.local):
@@ -135,8 +138,10 @@ def _parse_pages(
     return True
 
 
-@_compile(numba.boolean(int64[::1], int64, int64, int64, int64, int64))
-def _decompress_frame(codecs: Any, header: int, size: int, output: int, content_size: int, data_size: int) -> bool:
+@_compile(numba.boolean(int64[::1], int64, int64, int64, int64, int64, numba.boolean))
+def _decompress_frame(
+    codecs: Any, header: int, size: int, output: int, content_size: int, data_size: int, is_verified: bool
+) -> bool:
     """Write between `data_size` and `content_size` bytes to the address `output`. Return whether that has succeeded."""
     frame, frame_size = header + _FRAME_HEADER_SIZE, size - _FRAME_HEADER_SIZE
     if frame_size <= _LZ4_CHECKSUM_SIZE:
@@ -156,6 +161,13 @@ def _decompress_frame(codecs: Any, header: int, size: int, output: int, content_
     if tag == _ZLIB_TAG:
         arguments = codecs[_ZLIB_CONTEXT], frame, frame_size, output, content_size, np.int64(0)
         return bool(np.int32(call_address(codecs[_RUN_ZLIB], arguments)) == 0)
+    if tag == _LZMA_TAG and is_verified:  # It stops before the trailer and the frame's own checksum.
+        stream = codecs[_LZMA_STREAM:]
+        if np.int32(call_address(codecs[_RESET_LZMA], (np.int64(stream.ctypes.data), np.int64(-1), np.int64(0)))):
+            return False
+        stream[0], stream[1], stream[3], stream[4] = frame, frame_size, output, data_size
+        status = np.int32(call_address(codecs[_RUN_LZMA], (np.int64(stream.ctypes.data), np.int64(0))))
+        return bool(0 <= status <= 1 and stream[4] == 0)
     if tag == _LZ4_TAG:
         block, block_size = frame + _LZ4_CHECKSUM_SIZE, frame_size - _LZ4_CHECKSUM_SIZE
         checksum = load_big_endian(frame) << 32 | load_big_endian(frame + 4)
@@ -184,8 +196,8 @@ def swap_items(content: Any, item_size: int) -> None:
         _swap_each(content.view(np.uint64))
 
 
-@_compile(int64(int64[::1], _BYTES, int64[:, ::1], uint8[::1], int64))
-def _decompress_payloads(codecs: Any, buffer: Any, table: Any, output: Any, item_size: int) -> int:
+@_compile(int64(int64[::1], _BYTES, int64[:, ::1], uint8[::1], int64, _INTEGERS))
+def _decompress_payloads(codecs: Any, buffer: Any, table: Any, output: Any, item_size: int, checksums: Any) -> int:
     """Return the index of the first payload that is left undone. Each is swapped while it is in the CPU's cache."""
     start = 0
     for index in range(table.shape[1]):
@@ -195,7 +207,13 @@ def _decompress_payloads(codecs: Any, buffer: Any, table: Any, output: Any, item
             for offset in range(len(data)):
                 data[offset] = source[offset]
         elif not _decompress_frame(
-            codecs, np.int64(source.ctypes.data), size, np.int64(data.ctypes.data), content_size, len(data)
+            codecs,
+            np.int64(source.ctypes.data),
+            size,
+            np.int64(data.ctypes.data),
+            content_size,
+            len(data),
+            len(checksums) > 0 and checksums[index] != 0,
         ):
             return index
         swap_items(data, item_size)
@@ -233,8 +251,8 @@ def _decode_baskets(
     swap_size: int,
 ) -> Any:
     positions, rows = positions[first_position:][:count], rows[3 * first_row :][: 3 * count]
-    table, first = np.empty((5, count), np.int64), 0
-    if _find_corrupt_block(codecs[_XXH3], buffer, positions, rows, checksums[first_row:][:count]) >= 0:
+    table, first, checksums = np.empty((5, count), np.int64), 0, checksums[first_row:][:count]
+    if _find_corrupt_block(codecs[_XXH3], buffer, positions, rows, checksums) >= 0:
         return None
     if _parse_keys(buffer, positions, rows, start, table) >= 0:
         return None
@@ -245,7 +263,7 @@ def _decode_baskets(
         first = end
     size, capacity = _measure_output(table)
     output = np.empty(capacity, np.uint8)
-    return output[:size] if _decompress_payloads(codecs, buffer, table, output, swap_size) == count else None
+    return output[:size] if _decompress_payloads(codecs, buffer, table, output, swap_size, checksums) == count else None
 
 
 def decode_aligned_baskets(
@@ -303,14 +321,18 @@ class StoredBlocks(NamedTuple):
         """Return the concatenated data of the payloads in `table`, with the bytes of each item reversed."""
         size, capacity = _measure_output(table)
         output, codecs = np.empty(capacity, np.uint8), _thread_state.codecs.addresses
-        if (first_index := _decompress_payloads(codecs, self.buffer, table, output, item_size)) < table.shape[1]:
-            # A checksum from registration has verified the block, so the codec need not decode up to its own.
-            checksums = memoryview(self.block_range.checksums).cast("Q")
+        checksums = np.frombuffer(self.block_range.checksums, np.int64)
+        if (
+            first_index := _decompress_payloads(codecs, self.buffer, table, output, item_size, checksums)
+        ) < table.shape[1]:
             start = first_start = sum(table[DATA_SIZE, :first_index].tolist())
             source, destination = self.buffer.data, output.data
             for index, row in enumerate(table[:KEY_SIZE, first_index:].T.tolist(), first_index):
                 position, payload_size, content_size, data_size = row
-                payload, is_verified = source[position : position + payload_size], bool(checksums and checksums[index])
+                payload, is_verified = (
+                    source[position : position + payload_size],
+                    bool(len(checksums) and checksums[index]),
+                )
                 decompress_into(payload, content_size, destination[start : start + data_size], is_verified)
                 start += data_size
             swap_items(output[first_start:size], item_size)
