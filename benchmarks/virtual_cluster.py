@@ -252,7 +252,7 @@ class ModelledExecutors(TimedExecutors):
         self._host = host
         self._started_job_ids = set()
         self._arrival_times = {}
-        self._slow_chunks = {}  # By job ID.
+        self._slow_chunks, self._futile_times = {}, {}  # By job ID, and by user.
         self._cached_columns = set()  # Analyses have no columns in common.
 
     async def prefetch_chunk(self, job, chunk, servers):
@@ -302,7 +302,9 @@ class ModelledExecutors(TimedExecutors):
             return CallCost(CHUNK_OVERHEAD_SECONDS, cpu_seconds / speed / (chunk.stop - chunk.start), False)
 
         speed, started_seconds = self._model.speed_by_worker[self._host.name], run.measure_active_seconds()
-        rule = self._slow_chunks.setdefault(job.id, SlowChunks(job.options, self._model.divides_chunks))
+        rule = self._slow_chunks[job.id] = self._slow_chunks.get(job.id) or SlowChunks(
+            job.options, self._model.divides_chunks, job.user, self._futile_times
+        )
         division = await rule.check_unstarted_chunk(measure_cost, run.forecast, chunk)
         remaining_seconds = CHUNK_OVERHEAD_SECONDS + cpu_seconds
         while division is None and remaining_seconds > 0:

@@ -7,13 +7,13 @@ slow, and the call is killed only if most of it is still to come.
 import asyncio
 import contextlib
 import math
-import time
 from collections.abc import Awaitable, Callable
 
 from livehist.executor.protocol import CallCost
 from livehist.model.chunks import Chunk
 from livehist.model.queries import QueryOptions
 from livehist.model.subchunks import ChunkDivision, get_depth
+from livehist.tasks import get_time
 from livehist.worker.executors.interface import RunForecast
 
 CALL_SECONDS = 1.0  # A subchunk takes once to twice as long,
@@ -141,7 +141,7 @@ class SlowChunks:
         if not (self._shortens_calls and (is_long or _may_repay_timing(forecast, call_seconds))):
             return False
         futile_at = self._futile_times.get(self._user, -math.inf)
-        return time.monotonic() > futile_at + FUTILE_TIMING_SECONDS and chunk.count_possible_halvings() > 0
+        return get_time() > futile_at + FUTILE_TIMING_SECONDS and chunk.count_possible_halvings() > 0
 
     async def _measure_early(self, chunk: Chunk, measure_cost: MeasureCost, expected_seconds: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -153,7 +153,7 @@ class SlowChunks:
             or cost.draws_numbers
             or 4 * cost.fixed_seconds > max(CALL_SECONDS, _predict_seconds(cost, chunk))
         ):
-            self._futile_times[self._user] = time.monotonic()
+            self._futile_times[self._user] = get_time()
 
     async def _measure_chunk(self, chunk: Chunk, measure_cost: MeasureCost) -> None:
         cost = self._cost_by_index[chunk.index] = await measure_cost(chunk)
