@@ -68,10 +68,28 @@ divide an unreadable chunk never ended, because subchunks start without failures
 Seed 5,001,024 found a real livelock: subchunks that crashed within one report interval were never listed to the leader, which ignored their failures and
 granted their chunk again. The leader now also adopts the subchunks that failures name.
 
+## Sharing the last chunks
+
+A chunk under 4 s was never shared, and neither was one of 5 s among faster ones: it was timed only at twice the mean, and then had less than two thirds left. The sub-master now sends the number of idle slots per unfinished chunk.
+A flag was considered first, but every worker would then kill its call as soon as one slot is idle.
+
+Seconds on five one-slot workers of one busy machine. The first figure is a user's first query, and the others are reruns.
+
+| Chunks | Limit | Before | With the number of idle slots |
+| --- | --- | --- | --- |
+| Six of 5 s among twelve of 0.1 s | 6.2 | 11.5; 11.7 | 8.4; 8.1, 7.6 |
+| One of 12 s among 23 of 0.3 s | 3.8 | 7.1; 4.6 | 5.4; 4.6, 5.0 |
+| One of 3 s among 15 of 0.2 s | 1.2 | 3.4; 3.2 | 3.2; 2.6, 2.9 |
+| Six of 2 s | 2.4 | 4.4; 4.2 | 3.4; 3.6, 3.6 |
+| One of 2 s | 0.4 | 2.2; 2.2 | 2.1; 1.0, 1.1 |
+| One with a fixed cost of 1.5 s | 1.6 | 1.7; 1.7 | 1.7; 2.4, 1.7 |
+
+The last rerun first took 7.8 s, because a timing makes four calls. The older rule had the same fault from 4 s on. A timing before or early in a call now ends after a quarter of the expected time, or 0.75 s,
+and a worker skips such timings for ten minutes after one of that user's was futile.
+
 ## What remains
 
-A slow analysis's first run on a worker still loses about 2.5 s per slot, which costs 15 to 25% if each slot has only one or two chunks. Chunks under 4 s,
-or under 40 times the fixed cost, are never shared. `view.splits` takes 4.5 s to list 300,000 splits.
+A slow analysis's first run on a worker still loses 1 to 2.5 s per slot until its cost is known, so a first query gains little from sharing chunks under 3 s. `view.splits` takes 4.5 s to list 300,000 splits.
 
 ## Subchunks that inherit failed reads
 

@@ -81,8 +81,62 @@ What went wrong on the way:
 - **A server that closes the connection at a request for several ranges** failed every read. Any error now leads to single ranges, unless the server has answered several before.
 - A serving node read a 10 MB index for each request: 3.2 times the served bytes, and 1.4 with the index kept.
 
+## The cost per branch and call
+
+With calls of 128 MiB, all bytes took 1.70 times the bare loop on twelve real workers, after 1.27 with 256 MiB. One pinned core showed two causes.
+
+**Python per branch.** The interpreter had 32% of the core, or 275 µs per branch and call, although the same code takes a fraction of that in a tight loop. Each branch moves about 1 MB through the
+caches, and evicts the interpreter. On a contended host of the cluster, the interpreter had 54% and zstd 11%. A prototype compared two remedies, in µs per branch of four baskets (medians of six rounds):
+
+| Design | Time |
+| --- | --- |
+| Decode and sum, without awkward | 320 |
+| One compiled pass over 50 branches, then their analysis | 433 |
+| **One compiled call per branch, planned in one pass for all** | 424 |
+| Decompress into a reused buffer, then swap into the column; the same with non-temporal stores; in place | 390; 403; 372, in another series without awkward |
+
+A pass over many branches gains nothing, and would decode wrongly predicted ones. So `aligned_streams` locates all blocks without an object per branch, and one call verifies, decompresses and swaps a branch.
+That lowered the interpreter's share to 24%. The rest was mostly `ak.flatten` and `to_numpy`; with fast paths for those, and the executor's held sums, it is 15%. The call size stays.
+My first prototype wrongly blamed cold output memory: it had lost its allocator's settings, and faulted in every page.
+
+**A second rule timed what the first would divide.** A chunk that was expected to take 4 s was timed in four extra calls of 400 branches each, and then divided by its bytes anyway. A file takes about 4 s
+on the development machine and 6 to 8 s on the cluster's, so local runs rarely showed it. Chunks of a data set that its bytes divide are no longer timed.
+
+## Reading ahead into the next run
+
+A disk was idle during each run's last batch, its report and the next probe. A one-slot worker now names its next chunk, and the executor reads that chunk's probe and first subchunk. With `pread` slowed to 150 MiB/s,
+a quarter of eight files ran at 91% of that rate, start-up included (one run). With several slots, another one may take the chunk, and they keep the disk busy anyway. `posix_fadvise` would serve any slot, but gives up direct I/O.
+
+## Other nodes
+
+| CPU ms per MB, quiet machine, three alternating runs of `benchmarks.scan_rates` | Serving node | Receiving daemon | MB/s of one slot |
+| --- | --- | --- | --- |
+| A buffer per range, joined; decrypted to the heap and written to the executor's buffer | 1.59 to 1.63 | 1.25 to 1.64 | 300 to 336 |
+| **One buffer, or direct I/O; decrypted into the mapped buffer; read-ahead into the next run** | 1.10 to 1.13 | 1.02 to 1.07 | 458 to 462 |
+
+What remains is the kernel's copies and AES-GCM, in threads without the GIL. Moving those to reader processes would cost the same CPU time, and give them the node's key, so they stay in the daemon.
+
+In open traffic, workers had waited up to 30 s for "bytes from busy neighbors". The code shows a cause that has nothing to do with the neighbor. A run whose read is late gets suspended. Its stopped executor cannot take a reply that
+exceeds the socket's buffer, so the read still counted as unanswered, and a stalled job gets only slots that no other wants. The wait now ends when the bytes have arrived. A unit test covers that; the 30 s were not reproduced on one machine.
+
 ## What stands in the way
 
-The bytes of another node still pass through the daemon, at about 1.5 ms per MB in threads, because only the daemon has the node's certificate and, in a pool, its connections.
-On wide, zstd takes 3.3 of the 4.2 ms per MB that 240 MB/s would allow, and the reader 1.1 to 1.6. The first touch of an executor's heap cost another 2.3 s per query with calls of 256 MiB.
-The rest of the excess bytes are a cold executor's abandoned first call, probes, and prefetches for a chunk that does not come next.
+Compressed MB per CPU second of all livehist processes, for a quarter of the bytes of three to eight hard links on one slot. Old and new ran side by side three times, at a load of 21 to 68 on 32 cores.
+
+| File and source | Before the changes above | After | Target | The codec's share of the CPU time |
+| --- | --- | --- | --- | --- |
+| nano zstd, XRootD | 115, 118, 127 | 127, 132, 135 | 150 | about half |
+| nano LZMA, XRootD | 21.0, 21.7, 22.5 | 22.2, 23.0, 23.4 | 25 | 80% |
+| wide, XRootD | 167, 176, 193 | 169, 185, 194 | 240 | about half |
+| nano as RNTuple, XRootD | 156, 172, 180 | 162, 171, 180 | 200 | 40% |
+| nano zstd, HTTP | 116, 117, 124 | 128, 129, 130 | within 25% of XRootD | |
+
+**All four XRootD targets are still missed, by 8 to 23%.** Under this load, zstd alone takes 2.9 to 3.2 ms per MB of wide, of the 4.2 that the target allows. The reader takes 1.2 to 1.8, and the daemon and the masters, mostly idle, 0.5 to 0.9.
+Wide also transfers 1.10 times its bytes, for probes, a first call that is abandoned, and baskets that two calls share. Two further designs were built:
+
+| Design | Gain | Decision |
+| --- | --- | --- |
+| XRootD's C++ `VectorRead`, called through ctypes into the mapped buffer (commit 70ebfd89) | The reader takes 0.60 instead of 1.05 ms per MB of wide, and 0.86 instead of 1.47 of nano: 8% of the total. A mapping that is kept, through `libXrdPosix`, took 0.3, but needs a second open per file. | Removed. It would meet no target, and the layout of `ChunkInfo` differs between 5.9 and 6.2; my first attempt sent wrong lengths. |
+| LZMA in the compiled loop, with a kept decoder | 4 to 6% | Kept. liblzma alone reaches 26 to 28 MB/s here. |
+
+At 32 slots from XRootD, the daemon takes 0.26 ms per MB of large files, and 0.55 of uncompressed files of 4.8 MB, where it has 10% of the CPU time. Its profile is flat there: each file needs two calls of a reader, each with a new socket.

@@ -41,4 +41,24 @@ before the declaration stays valid for the data sets that have it.
 Replicas with checksums of different algorithms, or on a disk, are all hashed. Computing Adler-32 while hashing the disk's replica would spare the other, but that root would
 then lack an index with basket checksums; it was not built.
 
-`submit(max_events=...)` still scans every file, because `dataset_sizes` counts them all. Only a `Runner` with `maxchunks` stops early: 9.5 MB instead of 240 for 30 files.
+## Scans of many files
+
+| Problem | Change | Gain |
+| --- | --- | --- |
+| On 480 workers, a site was idle for 25 to 40 s at a time, until its slowest root had hashed its 16 files. | A root postpones the rest of its batch after 3 s. A call per root would need 1,200 connections at the leader. | Progress every few seconds. The slowest root still sets the time, since every replica must be compared. |
+| One random probe of the page cache chose buffered reads for a whole file, which then evicted others. | Direct I/O unless eight probes all hit | No copies or reclaim for partly cached files |
+| Hashing nano took twice as long as in 0.1.0, in Python per basket. | One slice of each MiB | 1.1 to 1.2 s per file, now 0.53 to 0.58 |
+| A verifying root used one site's workers. | All sites take from one queue. A root that is hashed does not, since its indexes stay at the site. | |
+| A repeated query on 20,000 unregistered paths scanned each again. | The node keeps their records, and compares stamps. A root is not asked twice for the same names. | 3.5 to 4.0 s, now 1.9 to 2.0; as a glob 3.0, now 1.2 |
+| Each of a query's unregistered data sets made the leader count all earlier ones toward the user's quota. | It adds to the last count. | 2,000 data sets: 17 s, now 14 (single runs). The rest is a durable blob and a scan each. |
+
+A trial with `max_events` now opens 1, 4, 16, ... files until it has its events. The data set's size is then unknown. Counting only the opened files, as `Runner` did at first, silently misscales a result, and an extrapolation would hide
+its error in `scaled_outputs`. So both raise an error. Up to 100 further files under storage roots are still opened, which keeps those attributes working for small data sets.
+
+## Real waits and a cold cache
+
+A redirector of XRootD 5.5 that stalls its clients for 25 s while it starts was obeyed, and the read succeeded after 25.0 s.
+
+Through a real proxy whose origin was stopped for 130 s, a read failed after 46 s. Two remedies failed. A ping on the same connection is queued behind the request, and the first attempt cannot simply stay open, because the client's
+stream times out. So a second connection asks whether the server is a live cache or proxy, and attempts then continue for up to 300 s. An open succeeded after 130 s, and a read after 146. Other servers still fail
+after three attempts, since one with a hung disk also answers.
