@@ -179,9 +179,13 @@ def measure_churn(cluster, pool, arguments):
     view = query.result()
     check_outputs(view.outputs["checksum"], sum(map(compute_checksum, names)))
     seconds, ideal_seconds = times[-1] - times[0], arguments.chunks_per_worker * chunk_seconds
+    gap, gap_end = max((end - start, end - times[0]) for start, end in itertools.pairwise(times))
+    if arguments.timeline:
+        print("views at", " ".join(f"{item - times[0]:.1f}" for item in times[1:]))
+        print(*(f"{elapsed:.1f} s: {text}" for elapsed, text in query.get_timeline()), sep="\n")
     print(
         f"{seconds:.1f} s, {seconds / ideal_seconds:.2f} times the ideal; {view.info.usage.chunk_count} runs of "
-        f"{len(names)} chunks; longest gap between views {max(b - a for a, b in itertools.pairwise(times)):.1f} s"
+        f"{len(names)} chunks; longest gap between views {gap:.1f} s, until {gap_end:.1f} s"
     )
 
 
@@ -195,6 +199,7 @@ def main():
     parser.add_argument("--chunks-per-worker", type=int, default=45)
     parser.add_argument("--chunk-seconds", type=float, default=1.0)
     parser.add_argument("--replaced-fraction", type=float, default=0.1)
+    parser.add_argument("--timeline", action="store_true", help="Also print the query's views and events.")
     parser.add_argument("--outbound-only", action="store_true")
     parser.add_argument("--large-results", action="store_true", help="Return 20 MB of histograms.")
     arguments = parser.parse_args()
