@@ -34,3 +34,8 @@ node. The executor pool rebuilt each storage root from three of its fields, whic
 sent, and the retry went through the sub-master. A node that has no root with `readers` now also ignores its own credential.
 
 Twenty renewals of credentials that are valid for 8 s, one every 2 s, caused no failed read, with tokens and with proxies.
+
+## Cost
+
+`python -m benchmarks.user_credentials --files 16 --slots 1`, one run on two cores of a loaded machine, so it shows no more than the order of magnitude. Seconds with a service token, and with
+users' tokens: a scan 1.08 and 1.21; a new token's first small query 0.45 and 0.48; its second 0.31 and 0.32; eight new users at once 2.8 and 4.1.

@@ -91,3 +91,15 @@ other jobs of the account. Jobs are found by a name that hashes the pool's secre
 The first 60 scenarios found that a pool worker accepted one copy of a skim when its request to the leader was lost. Always requiring a second site then stalled a cluster
 whose other site was destroyed, in 1 of 450 scenarios. One copy now suffices once the leader has named no other site for 6 s. In 1 of 200 more, a worker that had moved to
 another site took that site's store for its remote one, and recorded one copy twice.
+
+## Churn with 20 MB, after flushes were streamed and sealed early
+
+100 workers in 25 processes on 32 cores at d3e33910, three alternating runs, on a contended host:
+
+| Workers | Time / ideal | Longest gap, s | Sub-master CPU s | Wait for the host's cores, s |
+| --- | --- | --- | --- | --- |
+| Outbound | 1.39, 1.37, 1.25 | 11.2, 10.3, 8.4 | 31, 31, 23 | 97, 50, 5 |
+| Reachable | over 70 s with the start, 1.50, 1.61 | unknown, 12.9, 11.4 | unknown, 34, 59 | 570, 205, 242 |
+
+Both miss 1.15 and 5 s. The reachable case still has four workers per process, and its sub-master did no less work, so rounds were probably failing; that was not checked.
+With 24 outbound workers on two cores, the time was 1.12, and the longest gap was 6.5 s, from 9.3 to 15.9 s: around the first replacements, not in the final flush.
