@@ -157,8 +157,10 @@ class BatchSender:
             await self._write_parts(draft, partial)
             durability.set()
         except OSError as error:
-            if error is partial.parts.error or not draft.seal.done():
+            if error is partial.parts.error:
                 raise
+            if not draft.seal.done():
+                raise PartialLostError(f"cannot log the predicted batch {draft.batch.name}: {error}") from error
             logger.error("cannot log batch %s: %s", draft.batch.name, error)
             self._machine.fail_logging(draft.batch, partial, get_time())
             self._tasks.spawn(self._delete_draft(draft))

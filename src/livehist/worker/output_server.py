@@ -125,7 +125,7 @@ class OutputServer:
     async def _sum_shard(self, request: SumShard) -> EncodedPartial:
         """Shards are verified and added as they arrive. The first part of the sum needs only their first parts."""
         totals: list[PartialHandle] = []
-        lock, sizes = asyncio.Lock(), list[int]()
+        lock, byte_counts, estimates = asyncio.Lock(), list[int](), list[int]()
 
         async def add_source(source: ShardTree) -> list[str]:
             try:
@@ -133,7 +133,8 @@ class OutputServer:
                 async with lock:
                     with blame_worker(source.name, request.round_id):
                         totals[:] = [await self._results.merge(request.job_id, [*totals, shard])]
-                sizes.append(shard.estimate_bytes())
+                byte_counts.append(shard.estimate_bytes())
+                estimates.append(shard.byte_count)
             except ShardError as error:
                 return error.workers
             return []
@@ -143,8 +144,10 @@ class OutputServer:
         if failed_workers := [name for names in await run_all(map(add_source, sources)) for name in names]:
             raise ShardError(failed_workers)
         total = await self._results.encode(request.job_id, totals[0], is_urgent=True)
-        if (byte_count := total.estimate_bytes()) > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * sum(sizes)):
-            raise OutputError(f"the sum of shards of {sum(sizes):,} bytes has {byte_count:,} bytes")
+        byte_count = total.estimate_bytes()
+        added_bytes = sum(byte_counts if total.parts.is_complete else estimates)  # Estimates ignore the packing.
+        if byte_count > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * added_bytes):
+            raise OutputError(f"the sum of shards of {added_bytes:,} bytes has {byte_count:,} bytes")
         return total
 
     async def _fetch_shard(self, message: SumShard, source: ShardTree) -> EncodedPartial:
