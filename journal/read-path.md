@@ -105,7 +105,7 @@ on the development machine and 6 to 8 s on the cluster's, so local runs rarely s
 ## Reading ahead into the next run
 
 A disk was idle during each run's last batch, its report and the next probe. A one-slot worker now names its next chunk, and the executor reads that chunk's probe and first subchunk. With `pread` slowed to 150 MiB/s,
-a quarter of eight files ran at 91% of that rate, start-up included (one run). With several slots, another one may take the chunk, and they keep the disk busy anyway. `posix_fadvise` would serve any slot, but gives up direct I/O.
+a quarter of 8 files ran at 91% of that rate and of 16 at 96%, start-up included (one run each). With several slots, another one may take the chunk, and they keep the disk busy anyway. `posix_fadvise` would serve any slot, but gives up direct I/O.
 
 ## Other nodes
 

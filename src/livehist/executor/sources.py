@@ -1,11 +1,13 @@
 """An executor's access to files: directly or through its daemon."""
 
+import _thread
 import fcntl
 import os
 import socket
 import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 import numpy as np
@@ -33,6 +35,7 @@ from livehist.model.codec import Buffer
 from livehist.model.files import FileRecord, is_url
 from livehist.system.channel import BlockingChannel
 
+NEXT_FILE_TIMEOUT = 2.0
 _MAX_GAP_BYTES = 2048  # Fewer bytes cost less than another element of a vector read.
 
 
@@ -207,6 +210,23 @@ class _TrackedFileSource(FileSource):
         return index
 
 
+def _open_with_timeout(location: FileLocation, file: FileRecord) -> FileSource:
+    """A file that hangs must not fail the chunk before it. `threading` does not list the thread."""
+    future = Future[FileSource]()
+
+    def open_file() -> None:
+        try:
+            future.set_result(open_source(location.location, file, location.index_directory))
+        except Exception as error:
+            future.set_exception(error)
+
+    try:
+        _thread.start_new_thread(open_file, ())
+        return future.result(NEXT_FILE_TIMEOUT)
+    except (TimeoutError, RuntimeError) as error:
+        raise ReadError(f"cannot open {file.name} within {NEXT_FILE_TIMEOUT:g} s") from error
+
+
 class RunSources:
     """The open files of one run. Publishes in `status` when the file that the executor needs is being read."""
 
@@ -249,15 +269,15 @@ class RunSources:
         return source
 
     def open_next_chunk(self, chunk: Chunk, location: FileLocation | None) -> Source:
-        """Open the file of `RunSpec.next_chunk`. The selected chunk is at fault if that hangs."""
+        """Open the file of `RunSpec.next_chunk`. The daemon's reads have timeouts, and a path gets one here."""
         assert self._selected_source is not None
-        tracker = self._selected_source.track_read
         if location is None or is_url(location.location):
-            (source := DaemonSource(self._channel, tracker, len(self._spec.chunks))).set_cached(False)
+            (
+                source := DaemonSource(self._channel, self._selected_source.track_read, len(self._spec.chunks))
+            ).set_cached(False)
             return source
         if chunk.file not in self._sources:
-            with tracker:
-                self._sources[chunk.file] = open_source(location.location, chunk.file, location.index_directory)
+            self._sources[chunk.file] = _open_with_timeout(location, chunk.file)
         return self._sources[chunk.file]
 
     def close_other_files(self, position: int) -> None:

@@ -26,8 +26,8 @@ from livehist.events.files import describe_file
 from livehist.events.index.file_index import FileIndex
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
-from livehist.executor import read_buffer
-from livehist.executor.protocol import ReadRemote, ReadReply, RunSpec, SharedStatus
+from livehist.executor import read_buffer, sources
+from livehist.executor.protocol import FileLocation, ReadRemote, ReadReply, RunSpec, SharedStatus
 from livehist.executor.sources import ReadChannel, RunSources
 from livehist.file_service.service import FileService
 from livehist.model.chunks import Chunk
@@ -234,6 +234,23 @@ def test_read_of_a_suspended_executor_is_not_late_once_its_bytes_have_arrived(da
     assert select.select([channel.socket], [], [], 10)[0]
     assert daemon.server.read_requested_at == math.inf
     assert len(channel.receive(ReadReply)[1]) == 16 << 20
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_next_file_is_opened_unless_it_hangs(daemon, monkeypatch, hangs):
+    def open_late(*arguments):
+        is_released.wait(60 * hangs)
+        return open_source(*arguments)
+
+    chunk, is_released = Chunk(0, 0, "data", daemon.add_file(), 0, 1000), threading.Event()
+    monkeypatch.setattr(sources, "open_source", open_late)
+    monkeypatch.setattr(sources, "NEXT_FILE_TIMEOUT", 0.01 if hangs else 60)
+    location = FileLocation(str(daemon.directory / "a"), daemon.index_directory)
+    with contextlib.closing(RunSources(RunSpec(None, [chunk], [None]), daemon.channel, SharedStatus())) as run_sources:
+        run_sources.select_chunk(0)
+        with pytest.raises(ReadError, match="cannot open a within") if hangs else contextlib.nullcontext():
+            check_columns(EventReader().open_chunk(run_sources.open_next_chunk(chunk, location), chunk.file, 0, 1000))
+    is_released.set()
 
 
 def test_failed_read_ahead_fails_only_its_chunk(daemon):
