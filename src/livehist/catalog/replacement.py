@@ -8,7 +8,7 @@ from msgspec import Struct
 from pyroaring import BitMap
 
 from livehist.errors import OutputError
-from livehist.model.entries import MAX_ENTRY_COUNT, encode_entries, list_ranges
+from livehist.model.entries import encode_entries, list_ranges
 from livehist.model.files import DerivedKind, FileRecord, get_fingerprint
 from livehist.model.queries import QueryOptions
 
@@ -66,16 +66,17 @@ def _list_uncovered_files(old_files: list[SourceFile], new_files: list[SourceFil
         fingerprint = b"" if kind == "friend" else get_fingerprint(file.content_keys[0])
         return [*file.content_keys, (file.name, file.tree, fingerprint)]
 
-    entries_by_key = defaultdict[object, BitMap](BitMap)
+    entries_by_key, whole_keys = defaultdict[object, BitMap](BitMap), set[object]()
     for file in new_files:
         entries = BitMap.deserialize(file.entries)
         if kind == "friend" and len(entries) == file.entry_count:
-            entries.add_range(0, MAX_ENTRY_COUNT)
+            whole_keys.update(list_keys(file))
         for key in list_keys(file):
             entries_by_key[key] |= entries
     return [
         file.name
         for file in old_files
+        if whole_keys.isdisjoint(list_keys(file))
         if not any(BitMap.deserialize(file.entries) <= entries_by_key.get(key, BitMap()) for key in list_keys(file))
     ]
 
