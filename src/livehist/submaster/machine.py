@@ -25,7 +25,8 @@ from livehist.submaster.rounds import Round
 from livehist.submaster.site_flush import MAX_STREAMED_COUNT
 
 HEARTBEAT_SECONDS = 0.2
-JOBS_PER_HEARTBEAT = 30  # Mere progress is reported round-robin, which bounds the master's time per site.
+JOBS_PER_HEARTBEAT = 24  # Mere progress is reported round-robin, which bounds the master's time per site.
+JOBS_PER_TICK = 6  # More jobs are spread over the ticks, since pulls wait while the grants of one answer are applied.
 TURN_REPORT_SECONDS = 5.0  # Between the reports of mere progress of a job that has a turn.
 LEADER_SEARCH_SECONDS = 0.7  # After this much silence, reports go to every master. Only the leader answers.
 RETRY_SECONDS = 0.5
@@ -203,15 +204,17 @@ class SubmasterMachine:
         self.packetizer.tick(now)
         self._changed_job_ids |= self._waiting_job_ids
         self._waiting_job_ids = {}
+        job_count = JOBS_PER_TICK if len(self._reported_queue_lengths) > JOBS_PER_HEARTBEAT else 0
         if now >= self._heartbeat_at:
             self._heartbeat_at, self._is_report_due = now + HEARTBEAT_SECONDS, True
-            for job_id in itertools.islice(self._reported_queue_lengths, JOBS_PER_HEARTBEAT):
-                self._report_job(job_id)
+            job_count = job_count or JOBS_PER_HEARTBEAT
             for job_id in filter(self._outboxes.__contains__, self._ended_turns):
                 self._get_outbox(job_id).buffer.request_flush()
             self._ended_turns.clear()
             for job_id, _ in itertools.takewhile(lambda item: item[1] <= now, self._turn_report_times.items()):
                 self._report_job(job_id)
+        for job_id in itertools.islice(self._reported_queue_lengths, job_count):
+            self._report_job(job_id)
 
     def take_commands(self, now: float) -> list[Command]:
         self._commands += self.packetizer.take_commands(now)
