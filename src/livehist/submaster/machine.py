@@ -302,7 +302,7 @@ class SubmasterMachine:
             self._waiting_job_ids[job_id] = None
         if not buffer.coverage.issubset(outbox.predicted) and (merge := buffer.start_merge()):
             self._commands.append(merge)
-        self.packetizer.set_merging_bytes(job_id, buffer.merging_bytes)
+        self.packetizer.set_buffered_bytes(job_id, buffer.merging_bytes, buffer.ready_bytes)
 
     def _create_batch_name(self, job_id: str) -> str:
         self._batch_count += 1

@@ -58,9 +58,9 @@ class OutputCollector(Parent[SiteJob]):
         if flush := self._mark_changed(job_id):
             flush.apply_order(order, max(1, MAX_SAMPLED_PARTIALS // len(self.jobs)), now)
 
-    def set_merging_bytes(self, job_id: str, byte_count: int) -> None:
+    def set_buffered_bytes(self, job_id: str, merging_bytes: int, unsealed_bytes: int) -> None:
         if flush := self._flushes.get(job_id):
-            flush.merging_bytes = byte_count
+            flush.merging_bytes, flush.unsealed_bytes = merging_bytes, unsealed_bytes
 
     def accept_delivery(self, job_id: str, sender: str, coverage: BitMap) -> bool:
         if flush := self._mark_changed(job_id):

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from pyroaring import BitMap
 
-from livehist.control.flushing import compute_transfer_timeout, estimate_transfer_seconds
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
 from livehist.model.job_directives import FlushOrder
 from livehist.model.node_messages import FlushReason
 from livehist.submaster.site_job import SiteJob
@@ -15,6 +15,7 @@ MAX_STREAMED_COUNT = 8  # Of the partials of a batch. More are summed in pairs, 
 MAX_SAMPLE_BYTES = 4_000_000  # A sample has at least one partial.
 DELIVERY_OVERHEAD_SECONDS = 0.005  # A worker's time per partial, beside that for its bytes.
 BATCH_SECONDS = 2.0  # Beside two transfers. What has arrived by then is sealed, so that views stay within 5 s.
+MAX_BATCH_INTERVAL_SECONDS = 2.5  # While many large partials are being delivered directly.
 MIN_LATE_SECONDS = 1.25  # Of silence, after which a flush goes on without a worker. Two heartbeats fit in it.
 LATE_TIMEOUT_FRACTION = 0.2  # Of a transfer's timeout, if that is more. Splitting a large partial delays heartbeats.
 
@@ -32,6 +33,8 @@ class SiteFlush:
         self.deliveries: dict[str, tuple[BitMap, int]] = {}
         self.allows_rounds = job.spec.options.merge_tree
         self.merging_bytes = 0  # Of delivered partials.
+        self.unsealed_bytes = 0  # Of their sum.
+        self._sealed_at = -math.inf
         self._order = FlushOrder(term=0)
         self.reason: FlushReason | None = None  # That of the next batch.
         self._deadline = math.inf
@@ -79,7 +82,9 @@ class SiteFlush:
             self._late_workers.clear()
             self._await_chunks(self.job.ledger.claimed, FlushReason.EPOCH, now)
         elif order.sample != previous.sample:
-            self._await_chunks(self._select_sample(max_sample_count, now), self.reason or FlushReason.SAMPLE, now)
+            has_sample = self.unsealed_bytes >= SMALL_PARTIAL_BYTES  # From workers that have left or finished.
+            chunks = BitMap() if has_sample else self._select_sample(max_sample_count, now)
+            self._await_chunks(chunks, self.reason or FlushReason.SAMPLE, now)
 
     def update_awaited_chunks(self, is_late: Callable[[str], bool], now: float) -> None:
         """Forget the chunks that have arrived, were lost or are late, and start the final flush if it is due."""
@@ -100,12 +105,21 @@ class SiteFlush:
 
     def take_batch_reason(self, now: float) -> FlushReason | None:
         """Return a reason if a batch is due. Partials that miss its deadline form another."""
-        if self.awaited and now < self._deadline:
+        if self.awaited and now < self._deadline and not self._is_batch_overdue(now):
             return None
+        if self.reason is not None:
+            self._sealed_at = now
         reason, self.reason, self._deadline = self.reason, None, math.inf
         if reason is not None and self.awaited:
             self._await_chunks(self.awaited, reason, now)
         return reason
+
+    def _is_batch_overdue(self, now: float) -> bool:
+        if not self.deliveries or (byte_count := self.job.partial_bytes) <= MAX_SAMPLE_BYTES:
+            return False
+        is_due = now >= self._sealed_at + MAX_BATCH_INTERVAL_SECONDS + estimate_transfer_seconds(byte_count)
+        holders = self.job.ledger.holders.values()
+        return is_due and sum(holder.claimed.intersect(self.awaited) for holder in holders) > MAX_STREAMED_COUNT
 
     def _is_cheap(self) -> bool:
         return max(self.job.partial_bytes, sum(self.list_partial_sizes().values())) <= MAX_UNORDERED_BYTES

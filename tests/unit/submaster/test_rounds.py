@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -104,6 +105,31 @@ def test_few_last_partials_are_delivered_directly_and_summed_as_predicted(monkey
         commands += site.take_commands(0.2)
     [merge] = [item for item in (getattr(command, "merge", command) for command in commands) if isinstance(item, Merge)]
     assert set(merge.partials) == set(partials)
+
+
+def test_slow_direct_flush_seals_what_has_arrived_soon_after_the_previous_batch(monkeypatch):
+    monkeypatch.setattr("livehist.submaster.site_flush.MAX_STREAMED_COUNT", 2)
+    site = Site()
+    site.packetizer.get_flush("job").allows_rounds = False
+    site.order_flush(0.0, sample=1)
+    site.report_progress(NAMES, now=2.0)
+    site.order_flush(2.0, sample=1, is_draining=True)
+    assert site.machine.receive_partial("job", "a", Partial(site.ledger.holders["a"].claimed.copy()))
+    for now, expected_count in ((2.5, 0), (3.0, 1)):
+        site.report_progress(NAMES[1:], now)
+        site.tick(now)
+        assert len(site.batches) == expected_count
+
+
+def test_outputs_of_a_worker_that_has_left_serve_as_the_next_sample():
+    site = Site(chunks_per_worker=2)
+    site.report_progress(NAMES, now=0.1)
+    partial = create_partial({"bins": np.ones(100_000)}, 0)
+    partial.coverage = site.ledger.holders["a"].claimed.copy()
+    assert site.machine.receive_partial("job", "a", partial)
+    site.take_commands(0.2)
+    site.order_flush(0.3, sample=1)
+    assert ([batch.coverage for batch in site.batches], site.direct_names) == ([partial.coverage], set())
 
 
 def test_round_is_accepted_once(finished_site):
