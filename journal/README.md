@@ -143,6 +143,8 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 - [Workers from batch systems](worker-pools.md)
 - [Skims of departing workers, and who may read a root](departing-workers.md)
+- [Reading with users' own credentials](user-credentials.md)
+- [Upgrading and replacing nodes without downtime](rolling-upgrades.md)
 
 ## Derived data
 
