@@ -20,10 +20,11 @@ from typing import NamedTuple
 import numpy as np
 
 import livehist
-from benchmarks.concurrent_results import SELECTIONS, WATCHER_PROCESS_COUNT, WEIGHTS
+from benchmarks.concurrent_results import SELECTIONS, WEIGHTS
 from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from tests.history.faults import kill_nodes, pause_node, replace_state
 
+WATCHER_PROCESS_COUNT = 3
 # The log message that ends each stage of a takeover, and which of its occurrences counts.
 LOGGED_STAGES = {
     "detection": ("proposes term", min),
