@@ -190,10 +190,10 @@ class Leader:
     async def start(self) -> None:
         """Start every loaded job, and only then serve nodes: a job that this leader does not know counts as ended."""
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
-        running = (query for query in queries if query.status is Status.RUNNING)
-        oldest_first = sorted(running, key=lambda query: query.state.info.committed_at)
-        self._blobs.inherit_temporary_blobs({query.id: query.state.blobs for query in oldest_first})
         await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
+        self._blobs.inherit_temporary_blobs(
+            name for query in queries if query.status is Status.RUNNING for name in query.state.blobs
+        )
         self.started.set()
         while self._early_reports:
             self.receive_report(self._early_reports.popitem()[1])

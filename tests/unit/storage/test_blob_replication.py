@@ -302,7 +302,7 @@ async def test_new_leader_repairs_temporary_blobs_only_after_their_replacements_
     await asyncio.sleep(1)
     masters.unreachable_addresses.add("a")
     masters.stores["c"].blobs.clear()
-    (await masters.start_leader("b", set(names))).inherit_temporary_blobs({"query": names})
+    (await masters.start_leader("b", set(names))).inherit_temporary_blobs(names)
     for expected_names in (names[:1], names):
         await asyncio.sleep(4)
         assert list(masters.stores["c"].blobs) == expected_names

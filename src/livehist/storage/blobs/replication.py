@@ -1,11 +1,10 @@
 """Blobs that are durable on a majority of the masters."""
 
 import asyncio
-import contextlib
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from weakref import WeakValueDictionary
 
 from cachetools import TTLCache
@@ -21,7 +20,6 @@ from livehist.storage.blobs.names import (
     hash_content,
     sum_blob_bytes,
 )
-from livehist.storage.blobs.priority_semaphore import PrioritySemaphore
 from livehist.storage.blobs.quorum_writer import QuorumWriter
 from livehist.storage.blobs.replica import RemoteBlobStore, Replica, count_local_blobs, write_to_store
 from livehist.storage.blobs.replica_reads import read_from_any_replica
@@ -34,7 +32,6 @@ MAX_LARGE_WRITES_PER_PEER = 3  # More would only fill the link's queue, in which
 MAX_UNCONTENDED_WRITES = 2  # Of large blobs.
 REPAIR_DELAY_SECONDS = 15.0  # For a temporary blob that only a majority has.
 INHERITED_REPAIR_DELAY_SECONDS = 5.0
-MAX_INHERITED_READS = 6
 MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
 MAX_WRITES_PER_OWNER = 16
 MAX_READS_PER_OWNER = 8
@@ -78,9 +75,7 @@ class ReplicatedBlobStore:
             Replica(peer, RemoteBlobStore(network, peer)) for peer in dict.fromkeys(master_addresses) if peer != address
         ]
         self._writer = QuorumWriter(self._local, self._peers)
-        self._large_write_permits = PrioritySemaphore(MAX_LARGE_WRITES_PER_PEER * max(2, len(self._peers)))
-        self._inherited_read_permits = PrioritySemaphore(MAX_INHERITED_READS)
-        self._ranks_by_owner: TTLCache[str, int] = TTLCache(math.inf, REPAIR_DELAY_SECONDS, get_time)
+        self._large_write_permits = asyncio.Semaphore(MAX_LARGE_WRITES_PER_PEER * max(2, len(self._peers)))
         self._large_write_count = 0  # With those that wait for a permit.
         self.deferred_names: TTLCache[str, None] = TTLCache(math.inf, REPAIR_DELAY_SECONDS, get_time)
         self.unrepaired_names: TTLCache[str, None] = TTLCache(math.inf, INHERITED_REPAIR_DELAY_SECONDS, get_time)
@@ -122,8 +117,7 @@ class ReplicatedBlobStore:
         is_large = properties.byte_count > SMALL_BLOB_BYTES
         self._large_write_count += is_large
         try:
-            rank = self._ranks_by_owner.get(owner, math.inf)
-            async with self._large_write_permits.acquire(rank) if is_large else self._small_write_permits:
+            async with self._large_write_permits if is_large else self._small_write_permits:
                 is_contended = is_large and self._large_write_count > MAX_UNCONTENDED_WRITES
                 prefers_majority = is_temporary and is_contended and get_time() >= self._all_copies_until
                 await self._writer.write_blob(name, content, prefers_majority)
@@ -136,10 +130,8 @@ class ReplicatedBlobStore:
             self.deferred_names[name] = None
         return name
 
-    def inherit_temporary_blobs(self, names_by_owner: Mapping[str, list[str]]) -> None:
-        """Delay the repair of those of an earlier term, and load and replace them in the order of `names_by_owner`."""
-        self._ranks_by_owner.update(zip(names_by_owner, itertools.count()))
-        names = itertools.chain(*names_by_owner.values())
+    def inherit_temporary_blobs(self, names: Iterable[str]) -> None:
+        """Delay the repair of those of an earlier term. The commits that replace them need the same links."""
         large_names = dict.fromkeys(name for name in names if sum_blob_bytes([name]) > SMALL_BLOB_BYTES)
         self.deferred_names.update(large_names)
         self.unrepaired_names.update(large_names)
@@ -151,7 +143,6 @@ class ReplicatedBlobStore:
 
     def release(self, name: str) -> None:
         """Declare that the blob is now among the referenced names, or will never be."""
-        self._ranks_by_owner.pop(name.partition(".")[0], None)
         self._unreleased_names.discard(name)
         self._released_names.add(name)
 
@@ -159,9 +150,7 @@ class ReplicatedBlobStore:
         """Return a writable copy from the local disk or else from a peer, or raise `UnavailableError`."""
         self._reader_counts[name] += 1
         try:
-            rank = self._ranks_by_owner.get(name.partition(".")[0]) if name in self.deferred_names else None
-            async with contextlib.nullcontext() if rank is None else self._inherited_read_permits.acquire(rank):
-                return await read_from_any_replica(name, self._local, self._peers)
+            return await read_from_any_replica(name, self._local, self._peers)
         finally:
             self._reader_counts -= Counter([name])
 
