@@ -24,7 +24,9 @@ from benchmarks.concurrent_results import SELECTIONS, WEIGHTS
 from benchmarks.simulated_workers import FleetSettings, check_view, start_fleet
 from tests.history.faults import kill_nodes, pause_node, replace_state
 
-WATCHER_PROCESS_COUNT = 3
+WATCHER_PROCESS_COUNT = 4
+MAX_WAIT_SECONDS = 20.0  # For one view.
+WARM_UP_SECONDS = 15.0
 # The log message that ends each stage of a takeover, and which of its occurrences counts.
 LOGGED_STAGES = {
     "detection": ("proposes term", min),
@@ -80,7 +82,8 @@ def watch_queries(url, token, outputs, last_view_time, stop_time, query_ids):
     def watch_query(query_id):
         query, times, event_count = client.get_query(query_id), [], 0
         while time.time() < stop_time.value:
-            if (view := query.wait_for_view(query.last_info.sequence, outputs)).event_count > event_count:
+            view = query.get_view(query.last_info.sequence, MAX_WAIT_SECONDS, outputs)
+            if view is not None and view.event_count > event_count:
                 times.append(ViewTimes(view.info.committed_at, time.time()))
                 if last_view_time and query_id == query_ids[0]:
                     last_view_time.value = time.time()
@@ -95,15 +98,17 @@ def watch_queries(url, token, outputs, last_view_time, stop_time, query_ids):
 
 
 def wait_for_next_view(last_view_time):
-    previous_time = last_view_time.value
-    while last_view_time.value == previous_time:
+    previous_time, deadline = last_view_time.value, time.time() + MAX_WAIT_SECONDS
+    while last_view_time.value == previous_time and time.time() < deadline:
         time.sleep(0.01)
-    return last_view_time.value
+    return time.time()
 
 
 def inject_faults(fleet, arguments, last_view_time):
     """Return the kind, start and end of each fault."""
-    faults, view_times = [], [wait_for_next_view(last_view_time) for _ in range(5)]
+    faults, view_times = [], [wait_for_next_view(last_view_time) for _ in range(2)]
+    while time.time() < view_times[0] + WARM_UP_SECONDS:
+        view_times.append(wait_for_next_view(last_view_time))
     interval = np.median(np.diff(view_times))
     for kind, index in itertools.product(arguments.faults, range(arguments.repeats)):
         leader = fleet.cluster.get_node(fleet.client.get_cluster_status().leader)
@@ -136,7 +141,7 @@ def measure_fault(times_by_query, stage_ends, start_time, end_time):
     """Return each query's longest gap that overlaps the fault, and the stages of its gap that spans the election."""
     gaps, stages = [], []
     for times in times_by_query:
-        pairs = list(itertools.pairwise([*times, ViewTimes(math.inf, math.inf)]))
+        pairs = list(itertools.pairwise([ViewTimes(-math.inf, -math.inf), *times, ViewTimes(math.inf, math.inf)]))
         overlapping = [pair for pair in pairs if pair[1].received_at > start_time and pair[0].received_at < end_time]
         gaps.append(max(later.received_at - earlier.received_at for earlier, later in overlapping))
         earlier, later = next(pair for pair in pairs if pair[1].committed_at > stage_ends[1])
@@ -163,9 +168,11 @@ def print_report(times_by_query, faults, log_lines):
 
 def main():
     arguments = parse_arguments()
-    worker_count, process_count = (12, 2) if arguments.queries == 1 else (48, 8)
+    worker_count, process_count, chunk_seconds = (12, 2, 1.0) if arguments.queries == 1 else (48, 8, 2.0)
     slot_count = 1 + arguments.queries // 20
-    settings = FleetSettings(worker_count, slot_count, process_count, 20_000, 1.0, large_result_datasets=("data",))
+    settings = FleetSettings(
+        worker_count, slot_count, process_count, 20_000, chunk_seconds, large_result_datasets=("data",)
+    )
     context = multiprocessing.get_context("spawn")
     with (
         start_fleet(settings, arguments.masters) as fleet,
