@@ -128,6 +128,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Failover at the design load](loaded-failover.md)
 - [Failover between two views](failover.md)
 - [Five masters](five-masters.md)
+- [Auditing a large skim](derived-audits.md)
 - [Moving large payloads](bulk-transfer.md)
 - [Connections and bulk threads under load](transport-under-load.md)
 - [A whole cluster on one machine](local-cluster.md)

@@ -43,3 +43,29 @@ applies only with several masters, and within 45 MB/s for all queries. A client 
 
 **Not built: totals in the followers' memory.** Reading and decoding one takes under 0.1 s. Followers have the plans, and their fork server is running.
 
+## Many large queries: missed
+
+With 15 watched queries, views are 3.3 s apart without a fault. The takeover adds 1.5 to 1.9 s, and a commit at least 0.5 s, so the query with the oldest view cannot
+have a gap under 5.3 s. With three masters, the successor also has only one link for its copies: 300 MB take 2.4 s, and it must fetch the half of the totals that it lacks.
+
+| Paused leader, three and five masters, six runs each | First commit, median | Longest gap |
+| --- | --- | --- |
+| The takeover above | 2.2 to 4.3 s | 7.5 to 10.7 s |
+| No repair of running queries' large blobs for 5 s. Kept. | 1.8 to 2.5 s | 8.1 to 9.0 s |
+| The same, measured again beside the next row; two runs were on a busy host | 2.2 to 6.4 s | 7.1 to 15.4 s |
+| Also reads and writes in the order of the views' age. Removed. | 2.1 to 2.6 s | 7.5 to 9.4 s |
+
+The order gained nothing on a quiet host. Probably the batches and the commit queue, which it did not order, decide who goes first; that was not traced. Its code is
+in the commit "Let a new leader load and save the queries with the oldest views first". Only fewer bytes per view would reach 5 s.
+
+## Other gaps over 5 s
+
+Seeded fault schedules on three cores of a loaded machine gave these causes.
+
+| Cause | Gap | Remedy |
+| --- | --- | --- |
+| Two of three masters down or rejoining | 5.6 to 7.1 s | [Five masters](five-masters.md) |
+| The leader's site on a link of 40 Mbit/s | 10.8 s | None: 22 MB take 4.3 s into the leader, and as long to a follower. |
+| Only the leader's Python process paused | Up to 7 s | None; see above. |
+| A new large query starts no chunk for 3 s, apparently while shorter ones have the slots | 5.3 to 6.7 s to its first view | Not traced further |
+| Merge processes killed or cold, while other tests used the same cores | 5.9 to 8.4 s | None. A shorter run of that schedule on eight cores had no gap over 4.7 s. |
