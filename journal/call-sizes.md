@@ -84,8 +84,12 @@ Seconds on five one-slot workers of one busy machine. The first figure is a user
 | One of 2 s | 0.4 | 2.2; 2.2 | 2.1; 1.0, 1.1 |
 | One with a fixed cost of 1.5 s | 1.6 | 1.7; 1.7 | 1.7; 2.4, 1.7 |
 
-The last rerun first took 7.8 s, because a timing makes four calls. The older rule had the same fault from 4 s on. A timing before or early in a call now ends after a quarter of the expected time, or 0.75 s,
+The last rerun first took 7.8 s, because a timing makes four calls. The older rule had the same fault from 4 s on. A timing before a call now ends after a quarter of the expected time, or 0.75 s,
 and a worker skips such timings for ten minutes after one of that user's was futile.
+
+On 480 workers, the uneven combinatorics took 15.0 and 11.0 s, against 14.6 and 12.2 on other machines before this change and 24 with 0.1.0. **The target of 8 s is missed.** In the faster run, half of the workers finished at 7.0 s,
+90% at 8.0 and the last at 10.7, each with one undivided chunk of 4.4 to 4.8 s at the site with the most data. Slots at other sites are not counted as idle. Also, the 0.75 s then applied to the timing of a running call too, which takes
+0.25 to 1.1 s on a shared core of the faster development machine. That limit is gone, but the run was not repeated.
 
 ## What remains
 

@@ -30,8 +30,8 @@ SHARED_FIXED_COST_FACTOR = 2
 MAX_SUBCHUNKS_PER_SLOT = 8
 MOVE_SECONDS = 0.4  # From a division until other slots have started its subchunks.
 MIN_TIMED_GAIN_SECONDS = 1.0  # A timing takes time from the call if they share a core.
-# Such an early timing ends after a quarter of the expected call. If it shows that sharing cannot pay, the same user's
-# further queries, which are mostly edits, get none for a while.
+# A timing that delays a call ends after a quarter of the expected call. If an early one shows that sharing cannot pay,
+# the same user's further queries, which are mostly edits, get none for a while.
 MIN_TIMING_TIMEOUT = 0.75
 FUTILE_TIMING_SECONDS = 600.0
 
@@ -98,7 +98,7 @@ class SlowChunks:
             if other_cost and self._choose_depth(other_cost, chunk):
                 await self._measure_chunk(chunk, measure_cost)
             elif self._is_worth_early_timing(forecast, chunk, 0.0):
-                await self._measure_early(chunk, measure_cost, forecast.chunk_seconds)
+                await self._measure_early(chunk, measure_cost, max(MIN_TIMING_TIMEOUT, forecast.chunk_seconds / 4))
         cost = cost or self._cost_by_index.get(chunk.index)
         return self._choose_division(cost, chunk, forecast, 0.0) if cost else None
 
@@ -121,9 +121,7 @@ class SlowChunks:
         is_measuring = self._measurement is not None and not self._measurement.done()
         if not (is_measuring or chunk.index in self._cost_by_index) and chunk.count_possible_halvings():
             self._measurement = asyncio.ensure_future(
-                self._measure_chunk(chunk, measure_cost)
-                if is_slow
-                else self._measure_early(chunk, measure_cost, forecast.chunk_seconds)
+                self._measure_chunk(chunk, measure_cost) if is_slow else self._measure_early(chunk, measure_cost, None)
             )
         return None
 
@@ -143,9 +141,9 @@ class SlowChunks:
         futile_at = self._futile_times.get(self._user, -math.inf)
         return get_time() > futile_at + FUTILE_TIMING_SECONDS and chunk.count_possible_halvings() > 0
 
-    async def _measure_early(self, chunk: Chunk, measure_cost: MeasureCost, expected_seconds: float) -> None:
+    async def _measure_early(self, chunk: Chunk, measure_cost: MeasureCost, timeout: float | None) -> None:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(max(MIN_TIMING_TIMEOUT, expected_seconds / 4)):
+            async with asyncio.timeout(timeout):
                 await self._measure_chunk(chunk, measure_cost)
         cost = self._cost_by_index.get(chunk.index)
         if (
