@@ -40,3 +40,7 @@ and each move cost eight of those. The price is the user's latest measured rate 
 
 A hit takes about 5 ms for 2 MB of arguments. With a step of 40 ms per chunk, that and the query's fixed
 time limit the gain to a factor of 2.1 to 3.2; see [benchmarks](../docs/benchmarks.md#reruns).
+
+The profile of a hit has 2 ms for the entry's way through the daemon, 1 ms for the random streams, and under 1 ms each for the key and for
+unpickling. Letting the executor read the entry itself, and keying without the streams, could save 3 ms. Neither was built: the cached
+rerun took 19 ms of slot time per chunk against 49 ms, so a hit without any cost would give only a factor of 3.3.

@@ -39,5 +39,18 @@ histogram that was both in a dict's table and among its entries was rounded twic
 
 ## Measurements
 
-[Benchmarks](../docs/benchmarks.md#reruns) has the times. Through a `Runner`, an identical rerun of 20,000
-unregistered files takes 4.1 to 5.1 s instead of 13 s, against 0.03 s for a registered data set: each call resolves its file list again.
+[Benchmarks](../docs/benchmarks.md#reruns) has the current times. A `Runner` resolves its file list at each call. These are identical
+reruns of 20,000 files in 20 data sets, with the client and all nodes on two cores of a loaded machine:
+
+| Design, each on top of the previous | Time |
+| --- | --- |
+| Every file is listed and described again | 4.3 to 5.9 s |
+| Nodes keep their records, and compare stamps | 2.3 to 2.8 s |
+| An unchanged list keeps its manifest, so its plan is not rebuilt; no work items are listed | 1.7 to 2.0 s |
+| The leader keeps its answer, and asks only for a sum of stamps | 0.39 to 0.56 s; 0.28 to 0.83 s at a load of 70, after small cuts in the client |
+
+Before the last step, the profile was flat: about ten passes over the files took the leader 0.8 s. What remains is the client's parsing
+of the fileset, about 0.3 s of CPU, and 20,000 `stat` calls. Globs, URLs and paths through a symbolic link outside the root take the full scan.
+
+A friend of 1,000 small files that gained 50 took 9.8 s instead of 33 s, with 5.3% of the slot time; 6.8 s of that were the 3,000 copies, on
+two cores. At first it took 62 s: the check that a new friend covers the old one built a bitmap of four billion entries for each file.
