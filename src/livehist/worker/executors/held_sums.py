@@ -38,7 +38,8 @@ class SumSettings:
     """Those of one job at one node. After the loss of a sum, the job's runs hand over their outputs directly."""
 
     max_bytes: int
-    transfer_limit: TransferLimit
+    transfer_limit: TransferLimit  # Of direct transfers, for which a slot waits.
+    fetch_limit: TransferLimit
     is_enabled: bool = True
 
 
@@ -68,7 +69,7 @@ class ExecutorSum(HeldPartial):
                 content = await self._read_content(size)
             else:
                 read_content = functools.partial(self._read_content, size)
-                content = await self._settings.transfer_limit.run_transfer(size, read_content)
+                content = await self._settings.fetch_limit.run_transfer(size, read_content)
             partial = await run_in_thread_if_large(size, Partial.decode, content)
             validate_splits(partial, self._chunks)
             if partial.coverage != self.coverage:

@@ -179,7 +179,9 @@ class ExecutorPool:
             self._launcher, idle_executors_per_slot * slot_count, lambda: (run.job for run in self._runs)
         )
         slot_bytes = min(self._budget.executor_limit_bytes, self._memory.total_bytes // slot_count)
-        sum_limits = int(HELD_MEMORY_FRACTION * slot_bytes), TransferLimit(slot_count)
+        # A flush fetches from every executor. With more threads at once, the event loop would keep the slots waiting.
+        fetch_limit = TransferLimit(math.ceil(slot_count / 4))
+        sum_limits = int(HELD_MEMORY_FRACTION * slot_bytes), TransferLimit(slot_count), fetch_limit
         self._runs: list[RunState] = []
         self._history_by_job_id: defaultdict[str, _JobHistory] = defaultdict(
             lambda: _JobHistory(SumSettings(*sum_limits))
@@ -362,7 +364,7 @@ class ExecutorPool:
                 except (LivehistError, OSError) as error:
                     return await _report_startup_error(ranges[0], error)
                 startup_seconds = time.monotonic() - started_at
-                if not await self._merge_sums(executor):
+                if not await self._merge_sums(run, executor):
                     continue
                 spec = self._reads.add_hints(run.build_spec(part_index))
                 if run.may_hold and sum_settings.is_enabled and executor.is_readable and part_index is None:
@@ -390,14 +392,18 @@ class ExecutorPool:
                 result.usage.startup_seconds += startup_seconds
                 return await files.complete_result(result)
 
-    async def _merge_sums(self, executor: ExecutorProcess) -> bool:
+    async def _merge_sums(self, run: RunState, executor: ExecutorProcess) -> bool:
         """Return False if that has ended the executor. If the sums did not match, the daemon's merge will say why."""
+        if not executor.sums:
+            return True
+        cpu_seconds = executor.measure_cpu_seconds()
         try:
             await merge_claimed_sums(executor)
         except BaseException as error:
             self._launcher.discard_executor(executor)
             if not isinstance(error, OSError | ProtocolError):
                 raise
+        run.add_cpu_seconds(executor.measure_cpu_seconds() - cpu_seconds)
         return not executor.is_killed
 
     async def _discard_after_fetches(self, executor: ExecutorProcess) -> None:
