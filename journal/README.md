@@ -11,6 +11,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [The cluster against a bare loop](cluster-overhead.md)
 - [Even data at scale, before the scheduling model](even-data-at-scale.md)
 - [Comparing with the peers](peer-comparison.md)
+- [Seven public analyses, each from a new process](public-analyses.md)
 - [300 analysts and 60 queries](shared-load.md)
 - [The benchmark of uneven data and open traffic](uneven-benchmark.md)
 - [What a query mix costs one worker](worker-cost.md)
