@@ -19,7 +19,8 @@ The virtual cluster cannot show this, because it charges a transfer's CPU time a
 
 ## The cached scan
 
-It takes 1.2 to 1.6 s on 480 workers, with a target of 0.8 s. The first calls start after 0.2 s, and the result reaches the client 0.18 s after the last.
+It took 1.2 to 1.6 s on 480 workers, with a target of 0.8 s. With grants by reference, the first grant leaves after 0.02 to 0.04 s instead of 0.1 s, and it takes
+1.16 to 1.32 s. Before that change, the first calls started after 0.2 s, and the result reached the client 0.18 s after the last.
 Between these, the fullest site needs about twice the mean time per worker, so only caches at other sites could give 0.8 s.
 
 | Design, on 120 virtual workers | Six runs of the scan |

@@ -23,6 +23,9 @@ fallen, but the fixed rates filled the time that this freed.
 process needs 28 to 59 ms per submission, so most of that time is spent on the queries that already run. The first 500 of a burst from a faster client cost 5.8 ms each with that
 work included, and a burst of 60 costs 2.7 to 3.8 ms each.
 
+On an otherwise idle 32-core machine, 300 queries on 300 workers cost 15 and 21 ms per submission by that measure, against 50 to 59 ms. Their views were 2.3 and 2.4 s old in the median,
+against 6 to 9 s. 1,000 with three masters took 56 and 58 s to submit, which was the client's time, and cost 41 and 44 ms each.
+
 ## Details that mattered
 
 - A trial's priority is millions of times that of a long job, so a plain share would confine everything else. Higher priorities therefore count as equal to the job's own.
@@ -36,3 +39,16 @@ work included, and a burst of 60 costs 2.7 to 3.8 ms each.
 
 A view costs the leader about 3 ms: a batch, a blob, a transaction and their replies. Views of 1,000 queries every 6 s thus take half of its core, and turns most of the rest. More
 queries need several views in one blob and transaction, or commits in another process.
+
+On 1,000 workers of 64 slots in open traffic, plans are a quarter of the samples at both levels, workers' telemetry a tenth of the leader's, and the scans of a flush over
+all its workers 15% of a sub-master's. With 60 permanent queries, each has over 1/64 of the cluster, so none is confined, and both levels saturate.
+
+## One site with 60 queries
+
+| Change | Its own effect |
+| --- | --- |
+| A full site rarely plans concentrated jobs, and encodes a packet's chunks once | Plans fell from 13 to 3% of its samples, and encoding from 8 to 3%. |
+| Job reports are spread over the ticks | The longest handling of a directive in 6 s fell from 37 to 47 ms to 19 to 35 ms. |
+
+Pulls took 110 ms at p99, against 301 to 349 ms. **The target of 50 ms is missed.** The rest of the profile is flat: 280 heartbeats per second of about five jobs each, at 1.1 ms, and 50
+samples per second. Workers would have to report fewer jobs, or a site would need several packetizers.

@@ -26,7 +26,11 @@ The last change fixes a feedback loop: an edit runs its costly files first, whic
 chunks and was idle for 6 of 11 s. **At 480 virtual workers the gain is within the variation.** The links from the fullest site are saturated from the fourth
 second on, and a chunk of 0.12 s occupies a slot at another site for 0.55 s.
 
-Ten other workloads of `benchmarks.virtual_faults` were equal or up to 5% faster. Open traffic on 60 virtual workers had a mean of 2.48 and 3.14 s, against 2.66 and 3.30 s.
+On 480 real workers, on other machines than before, `combinatorics` then took 15.0 and 11.0 s against 14.6 and 12.2 s, with 8 and 5% of the bytes from other sites. **That is no
+measurable gain, and the target of 8 s is missed.** Half of the workers were done after 7 s, and the last ones were the fullest site's, with one large chunk each.
+
+Ten other workloads of `benchmarks.virtual_faults` were equal or up to 5% faster. Open traffic on 60 virtual workers had a mean of 2.48 and 3.14 s, against 2.66 and 3.30 s, and
+2.54 and 3.50 s after further small changes.
 
 ## Learning the cost
 

@@ -163,8 +163,8 @@ class OutputCollector(Parent[SiteJob]):
         sizes = {
             name: holder.reported.ready_bytes
             for name, holder in job.ledger.holders.items()
-            if not (self._is_transferring(flush, name) or job.has_contested_claim(name))
-            and holder.claimed.intersect(flush.awaited)
+            if holder.claimed.intersect(flush.awaited)
+            and not (self._is_transferring(flush, name) or job.has_contested_claim(name))
         }
         member_sizes = {
             name: size for name, size in sizes.items() if size >= SMALL_PARTIAL_BYTES and self._is_reachable(name, now)
