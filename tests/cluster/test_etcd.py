@@ -85,6 +85,21 @@ async def roll_back_last_entry(cluster, monkeypatch, stopped_names):
     restore_backup(backup_directory, directory / "c", is_block_level=True)
 
 
+def delay_etcd_start(monkeypatch, name):
+    """Return an event before which the etcd of member `name` does not start."""
+    release, run_etcd = asyncio.Event(), etcd_member.run_etcd
+
+    @contextlib.asynccontextmanager
+    async def run_etcd_late(executable, arguments):
+        if f"--name={name}" in arguments:
+            await release.wait()
+        async with run_etcd(executable, arguments) as process:
+            yield process
+
+    monkeypatch.setattr(etcd_member, "run_etcd", run_etcd_late)
+    return release
+
+
 def corrupt_log(directory):
     with min(directory.glob("data/member/wal/*.wal")).open("r+b") as file:
         file.seek(200)
@@ -264,22 +279,13 @@ async def test_block_level_restore_does_not_vote_with_a_peer_that_is_as_old(tmp_
 @run_in_event_loop
 async def test_snapshot_with_a_current_counter_does_not_outvote_the_latest_log(tmp_path, monkeypatch):
     """Only a has the last entry, and its etcd is slow to start."""
-    release_a, run_etcd = asyncio.Event(), etcd_member.run_etcd
-
-    @contextlib.asynccontextmanager
-    async def run_etcd_late(executable, arguments):
-        if "--name=a" in arguments:
-            await release_a.wait()
-        async with run_etcd(executable, arguments) as process:
-            yield process
-
     async with EtcdCluster(tmp_path) as cluster:
         await cluster.bootstrap_members()
         await cluster.stop_members("b")
         await roll_back_last_entry(cluster, monkeypatch, stopped_names="ac")
         for name in "abc":
             emulate_reboot(tmp_path / name)
-        monkeypatch.setattr(etcd_member, "run_etcd", run_etcd_late)
+        release_a = delay_etcd_start(monkeypatch, "a")
         cluster.start_members("abc")
         await asyncio.sleep(ADMISSION_WAIT_SECONDS)
         release_a.set()

@@ -1,7 +1,6 @@
 """Five members continue through the faults that stall three, and an old disk among them still does not vote."""
 
 import asyncio
-import contextlib
 import shutil
 
 import pytest
@@ -11,7 +10,7 @@ from livehist.storage.etcd import admin as etcd_admin
 from livehist.storage.etcd import member as etcd_member
 from livehist.storage.etcd.admission import Phase
 from tests.cluster.etcd_cluster import EtcdCluster, wait_until
-from tests.cluster.test_etcd import ADMISSION_WAIT_SECONDS, roll_back_last_entry, run_in_event_loop
+from tests.cluster.test_etcd import ADMISSION_WAIT_SECONDS, delay_etcd_start, roll_back_last_entry, run_in_event_loop
 from tests.history.faults import emulate_reboot
 
 NAMES = "abcde"
@@ -98,22 +97,13 @@ async def test_learner_that_stays_down_does_not_block_another_rejoin(tmp_path, m
 @run_in_event_loop
 async def test_restored_disk_forms_no_quorum_with_two_that_lag(tmp_path, monkeypatch, rebooted_names):
     """Only a and b have the last entry. a stays down, and b returns late, with an etcd that is slow to start."""
-    release_b, run_etcd = asyncio.Event(), etcd_member.run_etcd
-
-    @contextlib.asynccontextmanager
-    async def run_etcd_late(executable, arguments):
-        if "--name=b" in arguments:
-            await release_b.wait()
-        async with run_etcd(executable, arguments) as process:
-            yield process
-
     async with EtcdCluster(tmp_path, names=NAMES) as cluster:
         await cluster.bootstrap_members()
         await cluster.stop_members("de")
         await roll_back_last_entry(cluster, monkeypatch, stopped_names="abc")
         for name in rebooted_names:
             emulate_reboot(tmp_path / name)
-        monkeypatch.setattr(etcd_member, "run_etcd", run_etcd_late)
+        release_b = delay_etcd_start(monkeypatch, "b")
         for names in ("cde", "b"):
             cluster.start_members(names)
             await asyncio.sleep(ADMISSION_WAIT_SECONDS)
