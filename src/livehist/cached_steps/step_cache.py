@@ -17,7 +17,13 @@ from livehist.analysis_state.global_generators import compute_seed
 from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.cached_steps.array_inputs import ArrayInputs
 from livehist.cached_steps.decorator import intercept_steps
-from livehist.cached_steps.step_keys import CacheComparison, CodeContext, StepHasher, list_user_behaviors
+from livehist.cached_steps.step_keys import (
+    CacheComparison,
+    CodeContext,
+    StepHasher,
+    list_library_changes,
+    list_user_behaviors,
+)
 from livehist.cached_steps.step_results import dump_result, index_shared_objects, load_result
 from livehist.events.lazy_record import LazyRecord
 from livehist.events.run_sums import COLUMNS_ATTRIBUTE
@@ -81,7 +87,8 @@ class _Call:
     def compute_key(self, context: CodeContext) -> tuple[bytes, dict[Any, Any]]:
         """Also return the objects that a result shares with the arguments and the code."""
         hasher = StepHasher(context)
-        key = hasher.compute_digest([self.function, self._descriptions, list_user_behaviors(ak.behavior)])
+        parts = [self.function, self._descriptions, list_user_behaviors(ak.behavior), list_library_changes()]
+        key = hasher.compute_digest(parts)
         return key, index_shared_objects(self._originals.values(), hasher.user_classes)
 
     def call_function(self) -> Any:

@@ -19,6 +19,8 @@ from livehist.model.failures import is_analysis_file
 from livehist.shipping.cache_entries import Call, list_cache_entries
 from livehist.shipping.code_key import read_stamp
 from livehist.shipping.local_modules import iter_code_objects, iter_imports
+from livehist.shipping.module_changes import applied_changes
+from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import CachedFunction, is_importable
 from livehist.shipping.value_digests import list_members
 
@@ -75,6 +77,11 @@ def list_user_behaviors(behavior: Any) -> list[tuple[str, Any]]:
     """An array's methods are the user's code, although no function names them."""
     modules = ((key, item, getattr(getattr(item, "func", item), "__module__", None)) for key, item in behavior.items())
     return [(ascii(key), item) for key, item, name in modules if name and not _is_library_module(name)]
+
+
+def list_library_changes() -> list[tuple[Variable, Any]]:
+    """Return the script's assignments to libraries, whose modules a key has only by name."""
+    return [item for item in applied_changes.items() if _is_library_module(item[0].module_name)]
 
 
 class _HashWriter:

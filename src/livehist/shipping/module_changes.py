@@ -63,6 +63,9 @@ _SECRET_OPTION = r"(?i)\0--?[\w-]*(?:auth(?!or)|authori[sz]|passw|secret|token(?
 _DISCOVERY_NAMES = frozenset({"__import__", "__subclasses__", "import_module"})
 
 
+applied_changes: dict[Variable, Any] = {}  # What this executor has assigned, for the keys of cached steps.
+
+
 class ModuleChanges(NamedTuple):
     """`constants` apply as each module is imported, and `values` after the import of all `module_names`.
 
@@ -116,6 +119,7 @@ class AnalysisWithChanges:
         vars(self).update(state)
         for name in self._module_names:
             importlib.import_module(name)
+        applied_changes.update(self._values)
         for variable, value in self._values.items():
             if isinstance(value, ContainerItems):
                 _fill_container(getattr(*variable.find_owner()), *value)
@@ -159,6 +163,7 @@ def assign_constants(module_name: str, literals: Mapping[str, str]) -> None:
     importlib.import_module(module_name)
     for path, text in literals.items():
         variable, value = Variable(module_name, path), ast.literal_eval(text)
+        applied_changes[variable] = text
         if type(current := variable.get_value()) is type(value) and type(value) in (dict, list, set):
             _fill_container(current, value, is_complete=True)
         else:

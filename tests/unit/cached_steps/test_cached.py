@@ -2,6 +2,7 @@
 
 import linecache
 import runpy
+import subprocess
 import sys
 import uuid
 
@@ -280,3 +281,16 @@ def test_global_in_a_class_body_is_shipped_and_in_the_key(run_script):
         "K = {}\n@livehist.cached\ndef step():\n    class A:\n        K = K\n    return A.K\nprocess = lambda _: step()"
     )
     assert [run_script(source.format(number)) for number in (1, 2)] == [(1, "miss"), (2, "miss")]
+
+
+def test_assignment_to_a_library_is_in_the_key(events_path, tmp_path):
+    (tmp_path / "script.py").write_text(f"""
+import livehist, statistics
+step = livehist.cached(lambda: statistics.fmean([0]))
+for number in (1, 1, 2):
+    statistics.fmean = lambda _, number=number: number
+    view = livehist.run_local(lambda _: step(), {str(events_path)!r})
+    print(view.outputs, view.info.usage.step_miss_count)
+""")
+    output = subprocess.check_output([sys.executable, "script.py"], cwd=tmp_path, text=True, timeout=200)
+    assert output.splitlines() == ["1 1", "1 0", "2 1"]
