@@ -44,6 +44,8 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 
 - [Merge processes](merge-processes.md)
 - [Sending only what is looked at](view-differences.md)
+- [Streaming partials by segment](streamed-partials.md)
+- [Many watchers of one large result](view-mirrors.md)
 - [Flushes without late workers](late-workers.md)
 - [Exact sums and their layout](exact-sums.md)
 - [Output types beyond sums](output-types.md)

@@ -66,3 +66,30 @@ are granted. With a slow link, the site's one batch takes 4.4 s, and it now star
 Simulator seed 517 started a saved chunk. A worker had received a packet under an expired lease and not yet reported the
 job. The job ended, and the next directive renewed the lease without listing that end. A parent now lists the end to
 every holder.
+
+## Epochs in turn
+
+On 480 workers, a 67 s query had a view every 3.5 s, but only the epochs of all sites, 8 s apart, moved its coverage. A sample added 0.01% for 20 MB. No epoch ran in the last 15 s, because
+few chunks were unfinished, and sites that had run dry after 1 to 2 s of a short query kept their outputs until its end.
+
+Periodic epochs now go to one site after the other, so six sites give a view with a site's whole work every 1.3 s, for the same bytes from the workers and no samples. The end of a job postpones an
+epoch by 2.5 s at most. An idle site flushes out of turn, once per interval. An epoch costs a worker 0.6 s of its core, which is 7% at that interval, so a large result that nobody watches has one every 24 s.
+In virtual time, the longest gap of one query on 360 workers was 1.9 to 2.4 s against 2.4 to 2.8 s. Shortening the interval to 5 s instead would have cost 12% of every worker.
+
+## Pools that deliver directly
+
+`benchmarks.pool_load churn --workers 100 --large-results --outbound-only` had gaps of 8 s and more. A sample waited behind the deliveries of leaving workers, and the final flush sealed its
+first batch only after 5.3 s, on top of the time since the last sample. Such outputs now serve as the sample, and a long flush seals a batch 2.8 s after the previous one.
+A worker that can join no round also delivers as soon as it has finished.
+
+| With `--processes 8 --chunks-per-worker 8 --chunk-seconds 3`, on five shared cores | Time / ideal | Longest gap, s |
+| --- | --- | --- |
+| Early deliveries, and a batch 2.6 s after its flush began | 1.35 | 6.1 |
+| Also samples from leaving workers, and that interval between batches; two runs | 1.33, 1.31 | 4.7, 4.8 |
+
+The target of 1.15 is missed. The chunks end at 33 to 36 s of an ideal 31 s, and 2 GB then take 5 to 8 s through the one sub-master, whose profile is flat: 20% receiving, 20% summing and 14% verifying.
+At its 400 MB/s that alone is 1.18. With 40 workers, the ratio was 1.15. On a larger but contended machine, the first row's code gave 1.25 to 1.39 and 8 to 11 s, and 1.5 to 1.6 with reachable
+workers, whose simulated daemons share their cores. That case still needs a core per worker.
+
+In a repeat of the fault run with the longest gaps (seed 3, five analysts, 30 faults), 4 gaps exceeded 5 s, against 29 among more analysts before. All had a fault, and three were below 5.9 s. The fourth, of 15 s, waited for
+one chunk while two sub-masters lost their disks, and no finished output waited. A run with 33 faults during rounds had no gap over 3.9 s.

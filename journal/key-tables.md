@@ -87,3 +87,15 @@ stored only filled rows, so it is now converted row by row, and counts with thos
 A dict of floats was filled into a category axis, which searches linearly. Assigning the bins instead takes 200,000 keys
 from 74 s to 3.9 s as ROOT, where uproot alone took 6.7 s, and to 0.25 s as JSON against 0.19 s. Avoiding masked arrays and
 structured views took 1,000 histograms from 1.8 s to 0.77 s, against uproot's 0.53 s.
+
+## Growing axes, and moved rows
+
+The prototype's signature already had the categories, which the histograms of one chunk mostly share, so it now also caches where each row's numbers are. For 5,000 histograms of three
+categories and 50 weighted bins, a conversion takes 60 µs instead of 250 to 270, and building the user's histogram 60 instead of 190 to 210.
+
+A table whose rows differ in order went through a new dense window in every merge, and the windows were then summed. Up to 4 million numbers, the sum is now dense and updated in place.
+Merging eight batches takes 0.21 to 0.26 s instead of 0.31. With decoding, four commits and their views, the same work takes 0.6 to 0.9 s in a process whose heap is mapped.
+
+End to end, that is lost in the noise. In three alternating runs on five busy cores, the master with its merge processes took 3.4, 2.1 and 2.8 s for seven views, against 1.4, 1.9 and 3.4 s for five to seven
+at b0e2cbc6. Its daemon alone took 0.5 to 1.0 s, against 0.3 to 0.5 s. **The target of 1.5 s is met only by the daemon.** The merge process's profile stays flat: 30% merging, 22% decoding and validating,
+20% building the encodings and 14% packing. The rest of the difference to the warm figure is probably new pages.
