@@ -37,7 +37,10 @@ against 6 to 9 s. 1,000 with three masters took 56 and 58 s to submit, which was
 
 ## The next limit
 
-A view costs the leader about 3 ms: a batch, a blob, a transaction and their replies. Views of 1,000 queries every 6 s thus take half of its core, and turns most of the rest. More
+Stopping 1,000 queries, 64 at a time, took 11.3 s with one master. **With three it took 33 and 85 s, which misses the target of 10 s.** Their seven cores were shared with
+the workers and other programs, and the leader was saturated at about 130 commits per second. A stop then waits 2 to 4 s behind the other queries' live views, and 0.4 s once most have ended.
+
+With one master, a view costs the leader about 3 ms: a batch, a blob, a transaction and their replies. Views of 1,000 queries every 6 s thus take half of its core, and turns most of the rest. More
 queries need several views in one blob and transaction, or commits in another process.
 
 On 1,000 workers of 64 slots in open traffic, plans are a quarter of the samples at both levels, workers' telemetry a tenth of the leader's, and the scans of a flush over
