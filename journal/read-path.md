@@ -119,6 +119,9 @@ What remains is the kernel's copies and AES-GCM, in threads without the GIL. Mov
 In open traffic, workers had waited up to 30 s for "bytes from busy neighbors". The code shows a cause that has nothing to do with the neighbor. A run whose read is late gets suspended. Its stopped executor cannot take a reply that
 exceeds the socket's buffer, so the read still counted as unanswered, and a stalled job gets only slots that no other wants. The wait now ends when the bytes have arrived. A unit test covers that; the 30 s were not reproduced on one machine.
 
+On 480 workers, one slow machine with the only replicas of 55 files then served a queue of up to 107 s, in which a trial's read waited behind those of all scans. Waiting reads now take turns by job. That is tested only as a unit, and does not
+order the transfers that have begun. Serving the least served job first could starve an old scan beyond its 20 s timeout.
+
 ## What stands in the way
 
 Compressed MB per CPU second of all livehist processes, for a quarter of the bytes of three to eight hard links on one slot. Old and new ran side by side three times, at a load of 21 to 68 on 32 cores.

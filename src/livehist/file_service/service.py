@@ -134,19 +134,19 @@ class FileService:
                 async with self._user_read_permits:
                     parts = await serve_user_read(session, self.index_requests, user_root, read, request.payload)
                 return Reply(payload=parts, is_urgent=True)
-            case ReadRanges(root, file, requester):
+            case ReadRanges(requester=requester) as read:
                 ranges = decode(request.payload, list[tuple[int, int]])
                 byte_count = check_request_size(ranges)
                 share = self._page_cache_shares.setdefault(requester, PageCacheShare())
-                return await self._read_file(root, file, byte_count, functools.partial(_read_ranges, ranges, share))
-            case ReadBlocks(root, file):
+                return await self._read_file(read, byte_count, functools.partial(_read_ranges, ranges, share))
+            case ReadBlocks(file=file) as read:
                 block_ranges = decode(request.payload, list[BlockRange])
                 byte_count = check_request_size(list_byte_ranges(block_ranges))
                 return await self._read_file(
-                    root, file, byte_count, lambda source: pack_buffers(self._read_blocks(source, file, block_ranges))
+                    read, byte_count, lambda source: pack_buffers(self._read_blocks(source, file, block_ranges))
                 )
-            case ReadIndex(root, file, prediction) if 0 <= prediction.start <= prediction.stop:
-                return await self._serve_index(root, file, prediction)
+            case ReadIndex(prediction=prediction) as read if 0 <= prediction.start <= prediction.stop:
+                return await self._serve_index(read)
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     def close(self) -> None:
@@ -261,17 +261,20 @@ class FileService:
             return [_NO_INDEX]
         return pack_buffers([source.identity.index, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
 
-    async def _serve_index(self, root_name: str, file: FileRecord, prediction: ColumnPrediction) -> Reply:
-        read = functools.partial(self._read_index, file=file, prediction=prediction)
-        if (reply := await self._read_file(root_name, file, MAX_PREFETCH_BYTES, read)).payload != [_NO_INDEX]:
+    async def _serve_index(self, request: ReadIndex) -> Reply:
+        read = functools.partial(self._read_index, file=request.file, prediction=request.prediction)
+        if (reply := await self._read_file(request, MAX_PREFETCH_BYTES, read)).payload != [_NO_INDEX]:
             return reply
-        await self.index_requests.request_index(self._roots[root_name], file)
-        return await self._read_file(root_name, file, MAX_PREFETCH_BYTES, read)
+        await self.index_requests.request_index(self._roots[request.root], request.file)
+        return await self._read_file(request, MAX_PREFETCH_BYTES, read)
 
     async def _read_file(
-        self, root_name: str, file: FileRecord, expected_byte_count: int, read: Callable[[FileSource], list[Buffer]]
+        self,
+        request: ReadRanges | ReadBlocks | ReadIndex,
+        expected_byte_count: int,
+        read: Callable[[FileSource], list[Buffer]],
     ) -> Reply:
-        root = self._get_root(root_name)
+        root, file = self._get_root(request.root), request.file
         hung_paths.check_path(location := join_location(root.location, file.name))
 
         def read_source() -> list[Buffer]:
@@ -282,7 +285,7 @@ class FileService:
 
         timer = asyncio.get_running_loop().call_later(hung_paths.HANG_TIMEOUT_SECONDS, hung_paths.start_probe, location)
         try:
-            payload = await self._read_queues[root_name].run_read(expected_byte_count, read_source)
+            payload = await self._read_queues[root.name].run_read(expected_byte_count, read_source, request.requester)
         finally:
             timer.cancel()
         return Reply(payload=payload, is_urgent=True)

@@ -159,6 +159,22 @@ def test_read_waits_until_earlier_content_is_dropped(monkeypatch):
         asyncio.run(run_reads(queue))
 
 
+def test_waiting_reads_take_turns_by_job_and_cancelled_ones_hold_nothing(monkeypatch):
+    async def run_reads(queue):
+        jobs = ["scan"] * 5 + ["cancelled", "trial"]
+        tasks = [asyncio.create_task(queue.run_read(1, lambda job=job: order.append(job), job)) for job in jobs]
+        await asyncio.sleep(0)
+        tasks.pop(-2).cancel()
+        await asyncio.gather(*tasks)
+        await queue.run_read(1, lambda: order.append("last"))
+
+    order = []
+    monkeypatch.setattr(read_queue, "THREAD_COUNT", 1)
+    with contextlib.closing(read_queue.ReadQueue()) as queue:
+        asyncio.run(run_reads(queue))
+    assert order == ["scan", "scan", "trial", "scan", "scan", "scan", "last"]
+
+
 def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, monkeypatch):
     monkeypatch.setattr(scanner_pool, "SCANNER_IDLE_TIMEOUT", 0.01)
     task = scanner_pool.ListTask(StorageRoot("disk", str(tmp_path / "disk")), ["*.root"])
