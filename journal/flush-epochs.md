@@ -88,7 +88,7 @@ A worker that can join no round also delivers as soon as it has finished.
 | Also samples from leaving workers, and that interval between batches; two runs | 1.33, 1.31 | 4.7, 4.8 |
 
 The target of 1.15 is missed. The chunks end at 33 to 36 s of an ideal 31 s, and 2 GB then take 5 to 8 s through the one sub-master, whose profile is flat: 20% receiving, 20% summing and 14% verifying.
-At its 400 MB/s that alone is 1.18. With 40 workers, the ratio was 1.15. On a larger but contended machine, the first row's code gave 1.25 to 1.39 and 8 to 11 s, and 1.5 to 1.6 with reachable
+At its 400 MB/s that alone is 1.18. With 40 workers, the ratio was 1.15. With 60 and the default chunks of 1 s, one run took 1.12, with gaps of up to 4.5 s. On a larger but contended machine, the first row's code gave 1.25 to 1.39 and 8 to 11 s, and 1.5 to 1.6 with reachable
 workers, whose simulated daemons share their cores. That case still needs a core per worker.
 
 In a repeat of the fault run with the longest gaps (seed 3, five analysts, 30 faults), 4 gaps exceeded 5 s, against 29 among more analysts before. All had a fault, and three were below 5.9 s. The fourth, of 15 s, waited for

@@ -99,3 +99,4 @@ Merging eight batches takes 0.21 to 0.26 s instead of 0.31. With decoding, four 
 End to end, that is lost in the noise. In three alternating runs on five busy cores, the master with its merge processes took 3.4, 2.1 and 2.8 s for seven views, against 1.4, 1.9 and 3.4 s for five to seven
 at b0e2cbc6. Its daemon alone took 0.5 to 1.0 s, against 0.3 to 0.5 s. **The target of 1.5 s is met only by the daemon.** The merge process's profile stays flat: 30% merging, 22% decoding and validating,
 20% building the encodings and 14% packing. The rest of the difference to the warm figure is probably new pages.
+With 100,000 histograms, one run had gaps of up to 3.9 s, for 5.2 s of the master's CPU.

@@ -51,7 +51,7 @@ chunk became 2.8 s, in one run each.
 - **Small parts for every last delivery.** With 40 workers that all deliver directly, eleven calls per partial doubled the sub-master's CPU time: 14.0 against 6.6 s, and
   1.31 against 1.15 times the ideal duration. The sub-master now asks for parts only where it will pass them on.
 - **A total without its predecessor.** The draft tested whether its sum was still the single batch by identity, and a small sum is merged in place. A unit test caught that before it was used.
-- **Starting the final round early** (bd2182a0, not kept). The round began when half of a site's workers had finished, with the others as open members that only send. On 240 virtual workers
+- **Starting the final round early** (bd2182a0 on the branch `merging-early-rounds`, not kept). The round began when half of a site's workers had finished, with the others as open members that only send. On 240 virtual workers
   of equal speed, a query took 5.08, 5.31 and 5.35 s against 5.05, 5.12 and 5.20 s. With speeds that vary as on shared hosts (`--cases shared-hosts`, 360 workers, five seeds) it
   took 5.86 against 5.96 s on average, which is within the noise. The workers of the last site finish within 0.3 s of each other, so there is little idle time to use.
 
