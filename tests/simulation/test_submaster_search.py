@@ -26,8 +26,12 @@ def test_workers_serve_their_data_through_a_submaster_that_reaches_the_leader(mo
         await script.wait_for_coverage()
         for site in cut_sites:
             script.cut_link(*(site, "m0")[::direction])
+        deadline = asyncio.get_running_loop().time() + 60
         assert await script.wait_for_status(timeout=60) is Status.COMPLETE
-        assert set(list_parents(script)).isdisjoint(cut_sites)
+        assert not set(list_parents(script)).issubset(cut_sites)
+        # One worker can serve the site's data. The other leaves later if it holds chunks; see `may_discard_chunks`.
+        timeout = deadline - asyncio.get_running_loop().time()
+        await script.wait_until(lambda: set(list_parents(script)).isdisjoint(cut_sites), timeout)
         script.world._condition_deadlines.clear()
         await script.wait_until(lambda: list_parents(script) == ["s1", "s1"], 15)
 
