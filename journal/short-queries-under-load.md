@@ -15,7 +15,8 @@ gives away more chunks.
 | Delay each read by a fixed time | Bounds nothing, since dozens of reads are in flight |
 | **Hold long jobs' reads while a short job is starved** | Chosen: for up to 2 s, half of the time, and not a job's first four reads |
 
-The virtual cluster cannot show this, because it charges a transfer's CPU time after the fact. Its effect has not been measured by itself.
+The virtual cluster cannot show this, because it charges a transfer's CPU time after the fact. Its effect has not been measured by itself. The one later run of that traffic
+collapsed behind [one slow holder](slow-holders.md).
 
 ## The cached scan
 

@@ -29,6 +29,7 @@ from livehist.model.members import Member
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
+from livehist.scheduling.congestion import CongestedRoots
 from livehist.scheduling.grants import GrantSizer, count_grant_chunks, select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
@@ -92,6 +93,7 @@ class MasterMachine(Parent[ClusterJob]):
         self._started_at = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._balancing_budget = BalancingBudget()
+        self._congestion = CongestedRoots()
         self._grants = GrantSizer()
         self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
         self._chunk_caches: dict[str, ChunkCacheMirror] = {}  # By site.
@@ -333,6 +335,7 @@ class MasterMachine(Parent[ClusterJob]):
         if not job.ledger.holders:
             job.priority = self._priorities.compute_priority(job)
         job.apply_cost_factors()
+        self._update_congestion(job, now)
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
         read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
         job.fits_column_cache = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
@@ -360,6 +363,17 @@ class MasterMachine(Parent[ClusterJob]):
         for name in job.recalled:
             self._notify_child(name, job.spec.id)
         self._grant_chunks(job, now)
+
+    def _update_congestion(self, job: ClusterJob, now: float) -> None:
+        """Only readers within a root's own site count: others may wait for their link."""
+        chunks_by_root = job.availability.usable_by_replica
+        for name in job.ledger.holders:
+            if waiting := job.get_backlog(name).waiting:
+                self._congestion.record_waiting(
+                    waiting, self.children[name].capacity.servers_by_root, chunks_by_root, now
+                )
+        job.congested = self._congestion.select_chunks(chunks_by_root, now)
+        job.non_local -= job.congested & job.ledger.pending
 
     def _grant_chunks(self, job: ClusterJob, now: float, only_site: str | None = None) -> None:
         for site in self._grants.select_sites(job, self.children, now, only_site):

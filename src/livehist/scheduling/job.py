@@ -39,6 +39,7 @@ class PlannedJob:
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
+        self.congested = BitMap()  # As of the last plan. See `CongestedRoots`.
         self.is_concentrated = self.has_turn = False  # As its last grant was.
         # These three are known only to the leader. See `SiteRotation`.
         self.turn_site, self.turn_deadline = "", -math.inf

@@ -86,8 +86,10 @@ class Placement:
         job.recalled = {name: chunks for name, chunks in recalled.items() if chunks}
 
     def iter_duplicates(self, overdue: BitMap, allows_busy: bool) -> Iterator[tuple[str, BitMap]]:
-        local_only = overdue if self._is_serving_costlier else overdue & self.waiting
+        local_only = overdue if self._is_serving_costlier else BitMap()
         local_only = local_only.difference(BitMap(), *(item.stalled for item in self._candidates))
+        local_only |= overdue & self._job.congested if self._is_cross_site else BitMap()
+        local_only |= overdue & self.waiting  # A further reader would only wait behind the first, and delay others.
         return iter_duplicates(self._job, self._targets, overdue, local_only, self._seconds_per_weight, allows_busy)
 
     def iter_local_duplicates(self, chunks: BitMap) -> Iterator[tuple[str, BitMap]]:
@@ -208,6 +210,8 @@ class Placement:
             options = (item for item in targets if item is not source and get_chunks(item).intersect(source.planned))
             if target := min(options, key=self._rank_target, default=None):
                 yield target, source.planned & get_chunks(target)
+        if source.is_responsive and source.planned.issubset(self._job.congested):
+            return
         if earliest is not source and (source.is_impaired or (self._is_cpu_bound and earliest.contention < 1)):
             yield earliest, source.planned
         elif (
@@ -222,6 +226,8 @@ class Placement:
         if self._hosted and not source.is_impaired:  # A site's total says little about its workers.
             hosted = self._hosted & source.local
             chunks = chunks - (hosted & target.local if self._has_balanced_replicas else hosted)
+        if self._is_cross_site and self._job.congested:
+            chunks = chunks - (self._job.congested - target.local)
         if not (chunks := chunks - target.excluded):
             return False
         job, is_local = self._job, chunks.issubset(target.local)
@@ -290,6 +296,8 @@ class Placement:
             reader_count = 1 if self._is_serving_costlier else constants.MAX_READERS_PER_STALLED_SLOT
             if self._is_cpu_bound and not source.stalled:  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
+            if not job.is_short and not self._is_cross_site and job.congested.intersect(source.planned):
+                reader_count = 1  # A short job's reads wait in the same queue.
             return max(0, reader_count * source.slot_count - len(served)), min_factor
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)

@@ -19,6 +19,7 @@ from livehist.model.members import Member
 from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
+from livehist.scheduling.congestion import CongestedRoots
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.transfer_cost import combine_read_times
@@ -47,6 +48,7 @@ class Packetizer(OutputCollector):
         self._failure_events: list[JobEvents] = []
         self._starved_workers: set[str] = set()
         self._idle_slot_count = 0  # As of the last tick.
+        self._congestion = CongestedRoots()
         self._step_locations = StepLocations()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
@@ -275,13 +277,17 @@ class Packetizer(OutputCollector):
         job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
         for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
+        waiting = job.compute_waiting()
+        self._congestion.record_waiting(waiting, job.chunks_by_root, job.chunks_by_root, now)
+        job.congested = self._congestion.select_chunks(job.chunks_by_root, now)
         candidates = self._build_candidates(job, now)
         # A chunk that started before its recall stays at the site, so it may need a duplicate here.
-        readable = job.ledger.owned - (job.returning - job.compute_waiting()) - job.reserved
+        readable = job.ledger.owned - (job.returning - waiting) - job.reserved
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
         for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:
-            if chunks := chunks & self.locality.compute_healthy_chunks(job, now):
+            # Another partner would wait for the same source at the other site.
+            if chunks := (chunks & self.locality.compute_healthy_chunks(job, now)) - (job.cross_site & waiting):
                 job.issued_at = now
                 self._send_packet(self.children[name], job, list(chunks), is_speculative=True)
                 overdue -= chunks
