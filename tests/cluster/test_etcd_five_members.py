@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 
 import pytest
 
@@ -91,6 +92,19 @@ async def test_learner_that_stays_down_does_not_block_another_rejoin(tmp_path, m
         await cluster.check_saved_entries("abcd")
         cluster.start_members("e")
         await cluster.check_saved_entries(NAMES)
+
+
+@run_in_event_loop
+async def test_removed_learner_rejoins_although_its_etcd_does_not_exit(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path) as cluster:
+        await cluster.bootstrap_members()
+        await hold_learner(cluster, "c", monkeypatch)
+        cluster.find_process("c").send_signal(signal.SIGSTOP)
+        member = cluster.members["c"]
+        gateway = await etcd_admin.find_quorum_member(member._peer_gateways)
+        await etcd_admin.remove_learners(gateway, {member._configuration.get_peer_url(member._member)})
+        monkeypatch.undo()
+        await cluster.check_saved_entries("abc")
 
 
 @pytest.mark.parametrize("rebooted_names", ["c", NAMES])

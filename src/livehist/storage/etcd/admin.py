@@ -41,10 +41,11 @@ async def remove_learners(gateway: EtcdGateway, peer_urls: Collection[str]) -> N
             await _call_cluster(gateway, "remove", {"ID": member["ID"]})
 
 
-async def promote_learner(gateway: EtcdGateway, peer_url: str) -> None:
-    """Make the member at `peer_url` a voter. Raises `UnavailableError` while it lags."""
+async def promote_learner(gateway: EtcdGateway, peer_url: str) -> bool:
+    """Make the member at `peer_url` a voter, and return whether it exists. Raises `UnavailableError` while it lags."""
     if (member := await _find_member(gateway, peer_url)) and member.get("isLearner"):
         await _call_cluster(gateway, "promote", {"ID": member["ID"]})
+    return member is not None
 
 
 async def reclaim_space(gateway: EtcdGateway, status: Any, quota_bytes: int) -> None:

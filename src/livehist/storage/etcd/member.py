@@ -480,8 +480,12 @@ class EtcdMember:
         while True:
             await asyncio.sleep(_ADMISSION_POLL_SECONDS)
             try:
-                return await promote_learner(await find_quorum_member(self._peer_gateways), peer_url)
-            except UnavailableError as error:
+                is_member = await promote_learner(await find_quorum_member(self._peer_gateways), peer_url)
+                if not is_member and self._state_file.state.phase is Phase.LEARNER:
+                    # A learner with an empty log contacts no peer, so its etcd would never learn of its removal.
+                    await self._state_file.update_state(phase=Phase.STALE)
+                return
+            except OSError as error:  # includes UnavailableError and a full disk
                 self._log_problem(error)
 
     async def _record_voter(self) -> None:
