@@ -21,8 +21,16 @@ One kernel that calls `np.iinfo` still imports `numba.np.arraymath` when it is u
 **Warm-up.** The other three steps only make later executors start sooner. A pool worker and `run_local` now do them when they are idle. Doing them at a fixed time was rejected:
 moving the heap into huge pages copies it, so a running executor would keep a second copy alive.
 
-`python -m benchmarks.worker_start` on three cores, at loads of 35 to 52: 3.8 to 4.4 s before, and 1.7 to 2.1 s with both changes, in 225 to 238 MiB.
-The two were timed end to end only together. On one core the daemon's own imports, 1 s, add to the template's.
+`python -m benchmarks.worker_start` on a quiet machine, six runs of each. The two changes were timed end to end only together.
+
+| | Three cores, s | One core, s | MiB |
+| --- | --- | --- | --- |
+| b0e2cbc6, beside two other benchmarks | 2.5 to 4.1 | 3.2 to 5.3 | |
+| 86277194, alternating with those | 1.7 to 3.0 | 2.9 to 3.7 | |
+| fb2d734e and its successor, alone | 2.0 | 2.8 to 3.2 | 278 to 354; 340 or more in 11 of 12 runs |
+
+**Both targets are missed.** What remains is imports: 1.2 s in the template, after 0.2 s of the command line's, and 1 s in the daemon, which adds to them on one core.
+**Wrong guess:** that memory had fallen to 225 MiB. That figure is a proportional set size, and other programs had mapped the same libraries.
 
 ## coffea
 

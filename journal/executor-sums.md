@@ -28,13 +28,17 @@ A read is probed once per executor, at the address 0: a permitted one fails with
 | Held sums alone | 92% | 22 ms |
 | With the changes below, three runs | 85 to 92% | 19 to 20 ms |
 
-The five cores were saturated in the 85% run. Most of the gain is that no slot waits for a transfer. The number of transfers only halved here, from 2,044 to 950: the one worker is sampled every
+On a quiet machine, three alternating runs gave 41 to 48% before and 82 to 86% after. We had blamed our five cores for such figures, wrongly: during a flush, the threads of about nine fetches and their merges
+delayed the event loop, and with it every run's start. With a limit of their own, a quarter of the former, the slots were **90, 90 and 93%** busy. Runs of 2 s on top of that gave 81, 93 and 96%, and were not kept.
+
+Most of the gain is that no slot waits for a transfer. The number of transfers only halved here, from 2,044 to 950: the one worker is sampled every
 3.5 s, and each executor then has a sum and the previous run's partial, whose claim was confirmed only after the next run had begun. A worker of a large cluster is flushed every 8 s or more.
 Of the daemon's remaining time, a third adds segments, half of that in copying the first addend.
 
 With 300 small histograms per chunk under 20 keys, the daemon's time per chunk fell from 11.9 to 8.6 ms; the slots were 92 to 93% busy either way.
 
-**What it costs.** An executor holds up to three sums instead of one. If it is killed, up to 17 finished runs are repeated; the job then stops holding sums on that worker, which
+**What it costs.** A flush must first fetch up to two sums per slot. With 64 slots and 20 MB, in one run each, `stop()` took 2.6 s instead of 0.8 s, and the gaps between views were
+2.1 to 3.9 s instead of 1.3 to 3.6 s. An executor holds up to three sums instead of one. If it is killed, up to 17 finished runs are repeated; the job then stops holding sums on that worker, which
 bounds the loss where memory is short or the analysis crashes.
 
 **No gain.** Sums are fetched as soon as the job's queue is empty, so that this overlaps with the last runs. A queue also runs empty between packets, so we tried waiting until the
@@ -51,7 +55,7 @@ sub-master had seen the empty queue and sent nothing: 139 fetches against 140, f
 | A run lasts at least 3 ms per slot of its worker | 93, 93% | 0.9 ms |
 | Memory is checked as often as the cores, not the slots, can fill it | 93, 96% | 0.7 to 0.8 ms |
 
-After the first step the profile was flat, with no function above a sixth, so a run was not going to cost the 0.7 ms that 1,024 runs per second would need. Longer runs do delay a claim, by up to
+On the quiet machine, the slots went from 36 to 44% to **95 to 97%**. After the first step the profile was flat, with no function above a sixth, so a run was not going to cost the 0.7 ms that 1,024 runs per second would need. Longer runs do delay a claim, by up to
 0.5 s at 256 slots; up to 83 slots, nothing changes. Trials are not delayed, since they suspend runs, and their own runs shrink with their queue.
 
 **Tests.** tests/simulation/test_held_sums.py, tests/unit/worker/test_held_sums.py and tests/cluster/test_held_sums.py.

@@ -95,7 +95,7 @@ class ExecutorPool:
     `memory_limit_bytes` bounds what one executor allocates, and `scratch_limit_bytes` its temporary files. An executor
     that retains half of either is recycled. `node_memory_limit_bytes` bounds the whole worker. Code with
     `template_hash_secret` runs from the templates that start with the pool. Without `shortens_calls`, slow chunks are
-    divided only to avoid a timeout. `defers_warm_up` halves the start, for a node whose first query is already waiting.
+    divided only to avoid a timeout. `defers_warm_up` suits a node whose first query is already waiting.
     """
 
     def __init__(
