@@ -30,6 +30,7 @@ from livehist.model.view import View
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.client import Client
+    from livehist.client.query import Query
 
 # These tune how coffea scans, ships, reads and saves. The cluster does that itself, so they cannot affect a result.
 IGNORED_OPTIONS = frozenset(
@@ -40,6 +41,21 @@ _SELECTION_OPTIONS = frozenset({"entries", "fraction", "max_events", "sample"})
 _SHIPPING_OPTIONS = frozenset({"files", "modules", "environment", "requirements"})
 
 ReportView = Callable[[View], None]
+
+
+def _check_resumed_files(query: "Query", inputs: Fileset) -> None:
+    """A resumed query keeps its files. Either side may lack some if its scan has skipped them or ended early."""
+    is_query_partial = bool(query.last_info.skipped_files) or query.last_info.options.max_events is not None
+    for dataset, files in query.list_files().items():
+        old, new = (
+            {(file.name, file.tree, file.fingerprint) for file in items}
+            for items in (files, inputs.resolved[dataset].files)
+        )
+        if changes := (set() if inputs.skipped_files else old - new) | (set() if is_query_partial else new - old):
+            raise InvalidRequestError(
+                f"file {min(changes)[0]} of data set {dataset!r} was added, removed or changed since query {query.id}; "
+                "resume with the original fileset, or submit a new query"
+            )
 
 
 class Runner:
@@ -169,6 +185,7 @@ class Runner:
         for name in metadata.keys() | inputs.resolved.keys():
             if name not in metadata or name not in inputs.resolved or not inputs.has_metadata(name, metadata[name]):
                 raise InvalidRequestError(f"data set {name!r} or its metadata differs from that of query {query_id}")
+        _check_resumed_files(query.query, inputs)
         shipping = {name: value for name, value in self._query_options.items() if name in _SHIPPING_OPTIONS}
         query.query.resume(self._build_analysis(inputs, processor_instance, iteritems_options), **shipping)
         return query

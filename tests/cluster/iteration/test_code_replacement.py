@@ -89,6 +89,12 @@ def test_runner_resumes_with_a_corrected_processor(client, root):
         runner.resume(
             query.query.id, {"dy": fileset["dy"] | {"metadata": {"factor": 3}}}, functools.partial(process, 4)
         )
+    paths = list(fileset["dy"]["files"])
+    reduced_fileset = {"dy": fileset["dy"] | {"files": dict.fromkeys(paths[1:], "Events")}}
+    reduced_query = runner.submit(reduced_fileset, functools.partial(process, 3))
+    for other_query, other_fileset in ((query, reduced_fileset), (reduced_query, fileset)):
+        with pytest.raises(livehist.InvalidRequestError, match=r"dy/0\.root of data set 'dy' was added, removed"):
+            runner.resume(other_query.query.id, other_fileset, functools.partial(process, 4))
     view = runner.resume(query.query.id, fileset, functools.partial(process, 4)).result()
     assert view.outputs == dict.fromkeys(fileset["dy"]["files"], 2000)
     assert view.info.is_mixed
