@@ -54,8 +54,8 @@ ROUND_LIMITS = {
     "livehist.submaster.rounds.GROUP_SIZE": 3,
     "livehist.master.epochs.MAX_SHORT_JOB_CHUNKS": 4,
 }
-# In these seeds, every query writes a skim.
 FIVE_MASTER_SEEDS = range(11_000_000, 12_000_000)
+# In these seeds, every query writes a skim.
 DERIVED_SEEDS = range(2_000_000, 3_000_000)
 DERIVED_STEPS = ("derived file synced", "parts combined")
 DERIVED_LIMITS = {

@@ -1,5 +1,7 @@
 """Seeds in which large outputs have several parts on every link and disk, so that faults hit them in mid-stream."""
 
+import asyncio
+import contextlib
 import math
 from collections import Counter
 
@@ -8,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from livehist.errors import ProtocolError
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.outputs.encoding.plain import encode_plain
@@ -16,6 +19,7 @@ from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.submaster.batch_sender import BatchSender
 from tests.simulation import analysis, checker
+from tests.simulation.kernel import Process
 from tests.simulation.planted_bugs import acknowledge_batch_before_fsync
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import ROUND_SEEDS, Scenario
@@ -46,6 +50,23 @@ def list_filled_bins(histogram):
         (histogram.axes[0][row], column, histogram[row, column])
         for row, column in np.argwhere(histogram.view()).tolist()
     )
+
+
+def permit_incomplete_logged_batches(monkeypatch):
+    """A crash can leave one. A `ProtocolError` still fails the seed unless its process is reading its log at start."""
+    recover_batches, check_task, recovering_processes = BatchSender.recover_batches, Process._check_task, set()
+
+    async def record_recovery(sender):
+        recovering_processes.add(process := asyncio.get_running_loop())
+        await recover_batches(sender)
+        recovering_processes.remove(process)
+
+    def check_task_outside_recovery(process, task):
+        with contextlib.suppress(ProtocolError if process in recovering_processes else ()):
+            check_task(process, task)
+
+    monkeypatch.setattr(BatchSender, "recover_batches", record_recovery)
+    monkeypatch.setattr(Process, "_check_task", check_task_outside_recovery)
 
 
 def stream_outputs(monkeypatch):
@@ -104,7 +125,7 @@ def stream_outputs(monkeypatch):
     count_calls(StoredQuery, "record_event", lambda _, text: "after their arrival" in text and "last commit abandoned")
     monkeypatch.setattr("livehist.outputs.encoding.partial_codec.MIN_SEGMENTED_LENGTH", ARRAY_LENGTH)
     monkeypatch.setattr("livehist.merging.store.MAX_PART_BYTES", 1000)
-    monkeypatch.setattr("tests.simulation.kernel.ProtocolError", ())  # A crash can leave an incomplete batch in a log.
+    permit_incomplete_logged_batches(monkeypatch)
     monkeypatch.setattr("tests.simulation.executors.analyze_chunk", analyze_with_arrays)
     monkeypatch.setattr("tests.simulation.runner.get_nominal_size", get_nominal_size)
     monkeypatch.setattr("tests.simulation.network.measure_payload", measure_part)
