@@ -30,6 +30,8 @@ def test_workers_serve_their_data_through_a_submaster_that_reaches_the_leader(mo
         assert await script.wait_for_status(timeout=60) is Status.COMPLETE
         assert not set(list_parents(script)).issubset(cut_sites)
         # One worker can serve the site's data. The other leaves later if it holds chunks; see `may_discard_chunks`.
+        for server in (script.world.hosts[name].server for name in ("s1w0", "s1w1")):
+            assert server.get_parent_address() not in cut_sites or server._machine._queues
         timeout = deadline - asyncio.get_running_loop().time()
         await script.wait_until(lambda: set(list_parents(script)).isdisjoint(cut_sites), timeout)
         script.world._condition_deadlines.clear()
