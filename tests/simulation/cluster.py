@@ -79,7 +79,6 @@ class Cluster:
             site=host.site,
             address=host.name,
             master_addresses=self._master_addresses,
-            profile=PROFILE,
             network=network,
             batch_log=host.disk,
             results=self.build_results(host),

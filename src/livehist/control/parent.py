@@ -91,7 +91,7 @@ class Child:
 class Parent(ABC, Generic[J]):
     """Tracks children and the chunks that they hold. A subclass decides which chunks each child gets."""
 
-    def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
+    def __init__(self, address: str, incarnation: str) -> None:
         self.incarnation = incarnation
         self.children: dict[str, Child] = {}
         self.jobs: dict[str, J] = {}

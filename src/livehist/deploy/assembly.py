@@ -137,7 +137,6 @@ def _assemble_submaster(
         site=config.site,
         address=config.address,
         master_addresses=config.master_addresses,
-        profile=get_profile(),
         network=network,
         batch_log=DirectoryBlobStore(Path(config.state_directory) / "batches"),
         file_service=DerivedService(file_service, store, network, is_disk_hung=store_watchdog.is_hung),

@@ -112,7 +112,7 @@ class Leader:
         self._store = store
         self._blobs = blobs
         self._network = network
-        self._machine = MasterMachine(settings.address, store.term, settings.profile, settings.site_names)
+        self._machine = MasterMachine(settings.address, store.term, settings.site_names)
         self._retention_clock = RetentionClock(store, settings.retention_seconds)
         storage = QueryStorage(store, blobs, settings.retention_seconds, self._retention_clock.get_commit_time, results)
         self._table = QueryTable(storage, self.catalog, plans, settings.user_quota_bytes)

@@ -78,9 +78,9 @@ def _iter_parallel_retries(job: ClusterJob, sites: list[Candidate]) -> Iterator[
 
 
 class MasterMachine(Parent[ClusterJob]):
-    def __init__(self, address: str, term: int, profile: dict[str, str], site_names: list[str]) -> None:
+    def __init__(self, address: str, term: int, site_names: list[str]) -> None:
         # A master that is restored from a backup repeats its terms.
-        super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}", profile)
+        super().__init__(address, f"{address}/{term}/{secrets.token_hex(8)}")
         self.may_time_out = True  # False while another master may reach sites that this one does not.
         self.lease_deadline = math.inf  # No site's lease lasts longer.
         self.expects_workers: Callable[[], bool] = bool  # Whether a batch system is asked for them.

@@ -63,9 +63,9 @@ Command = Send | Merge[PartialHandle] | LogBatch | DeliverBatch | DeleteBatches 
 class SubmasterMachine:
     """`member` describes the sub-master itself."""
 
-    def __init__(self, member: Member, master_addresses: list[str], profile: dict[str, str]) -> None:
+    def __init__(self, member: Member, master_addresses: list[str]) -> None:
         self.uplink = Uplink(member.site, member)
-        self.packetizer = Packetizer(member, profile, self.uplink)
+        self.packetizer = Packetizer(member, self.uplink)
         self._member = member
         self._chunk_cache = ChunkCache()
         self._master_addresses = master_addresses

@@ -24,8 +24,8 @@ MAX_SAMPLED_PARTIALS = 25  # In one sample of each job together.
 class OutputCollector(Parent[SiteJob]):
     """A subclass issues the packets."""
 
-    def __init__(self, address: str, incarnation: str, profile: dict[str, str]) -> None:
-        super().__init__(address, incarnation, profile)
+    def __init__(self, address: str, incarnation: str) -> None:
+        super().__init__(address, incarnation)
         self._flushes: dict[str, SiteFlush] = {}  # By job ID.
         self._changed_flushes: dict[str, SiteFlush] = {}
         self._batch_reasons: dict[str, FlushReason] = {}

@@ -35,8 +35,8 @@ MAX_IDLE_FRACTION = 0.01  # Of the slots of a site that counts as full.
 class Packetizer(OutputCollector):
     """`member` describes the sub-master. `uplink` learns of each worker's arrival and departure."""
 
-    def __init__(self, member: Member, profile: dict[str, str], uplink: Uplink) -> None:
-        super().__init__(member.address, member.incarnation, profile)
+    def __init__(self, member: Member, uplink: Uplink) -> None:
+        super().__init__(member.address, member.incarnation)
         self.locality = Locality(member)
         self.lease_deadline = -math.inf
         self._uplink = uplink

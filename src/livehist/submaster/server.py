@@ -62,7 +62,6 @@ class SubmasterServer:
         site: str,
         address: str,
         master_addresses: list[str],
-        profile: dict[str, str],
         network: Network,
         batch_log: BlobStore,
         file_service: FileServer,
@@ -73,7 +72,7 @@ class SubmasterServer:
     ) -> None:
         member = Member("", site, address, secrets.token_hex(8), roots=tuple(file_service.root_names))
         member = replace(member, readers_by_root=readers_by_root or {})
-        self._machine = SubmasterMachine(member, master_addresses, profile)
+        self._machine = SubmasterMachine(member, master_addresses)
         self._is_disk_hung = is_disk_hung
         self._identity = SiteIdentity(identity_file or IdentityFile())
         self._telemetry = TelemetryRelay()

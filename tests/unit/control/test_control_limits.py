@@ -28,7 +28,7 @@ FILE = FileRecord("0.root", "Events", 1, ENTRY_COUNT, b"0", tuple(range(0, ENTRY
 
 
 def start_site_and_jobs(specs, plan):
-    machine = MasterMachine("master", 1, {}, ["a"])
+    machine = MasterMachine("master", 1, ["a"])
     site, jobs = FakeChild(machine, "a"), [ClusterJob(spec, BitMap(), Usage()) for spec in specs]
     for job in jobs:
         job.set_plan(plan)
@@ -122,11 +122,11 @@ def test_child_that_receives_no_directive_loses_its_chunks():
 
 
 def test_site_attaches_to_a_restored_master_that_repeats_a_term():
-    machine = MasterMachine("master", 1, {}, ["a"])
+    machine = MasterMachine("master", 1, ["a"])
     site = FakeChild(machine, "a")
     for _ in range(20):
         site.send_report(None, now=0.0)
-    site._machine = restored = MasterMachine("master", 1, {}, ["a"])
+    site._machine = restored = MasterMachine("master", 1, ["a"])
     for _ in ("handshake", "attachment"):
         site.send_report(None, now=1.0)
     assert list(restored.children) == ["a"]

@@ -20,7 +20,7 @@ from tests.unit.scheduling_fakes import build_member
 
 class IdleParent(Parent):
     def __init__(self, incarnation="parent"):
-        super().__init__("parent:1", incarnation, {"numpy": "2"})
+        super().__init__("parent:1", incarnation)
 
     def answer_report(self, report, now=0.0):
         self.receive_report(report, now)

@@ -29,7 +29,7 @@ class ScriptedCluster:
     """A leader whose sites finish or fail each granted chunk after `attempt_seconds`. `capacities` are by site."""
 
     def __init__(self, replicas_by_file, capacities):
-        self.machine = MasterMachine("master", 1, {}, list(capacities))
+        self.machine = MasterMachine("master", 1, list(capacities))
         self.sites = {name: FakeChild(self.machine, name) for name in capacities}
         for name, (worker_count, roots) in capacities.items():
             self.sites[name].uplink.remove_member(name)

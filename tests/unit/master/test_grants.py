@@ -15,7 +15,7 @@ ROOTS = tuple(f"disk{index}" for index in range(20))
 
 
 def attach_site(slot_count):
-    machine = MasterMachine("master", 1, {}, ["a"])
+    machine = MasterMachine("master", 1, ["a"])
     site = FakeChild(machine, "a")
     site.uplink.set_member(build_member("a", slot_count, roots=ROOTS))
     site.send_report(None, now=0.0)
@@ -72,7 +72,7 @@ def test_jobs_at_a_crowded_site_take_whole_packets_from_the_roots_in_turn():
 
 def start_jobs_at_six_sites(job_count, chunk_count, slot_count, chunk_seconds):
     """Return the jobs, and the number of chunks that each has at each site."""
-    machine, names = MasterMachine("master", 1, {}, list("abcdef")), "abcdef"
+    machine, names = MasterMachine("master", 1, list("abcdef")), "abcdef"
     for name in names:
         FakeChild(machine, name, slot_count)
     spec, plan = build_job(names[index % len(names)] for index in range(chunk_count))

@@ -18,7 +18,7 @@ def start_job(machine, job_id, now=0.0, user="user", replicas_by_file="a"):
 
 
 def start_burst(slot_count=1, replicas_by_file="a"):
-    machine = MasterMachine("master", 1, {}, ["a"])
+    machine = MasterMachine("master", 1, ["a"])
     site = FakeChild(machine, "a", slot_count)
     for index in range(300):
         start_job(machine, str(index), replicas_by_file=replicas_by_file)

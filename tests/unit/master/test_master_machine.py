@@ -18,7 +18,7 @@ from tests.unit.scheduling_fakes import (
 
 
 def start_job(replicas_by_file, slot_count=1):
-    machine = MasterMachine("master", 1, {}, ["a", "b"])
+    machine = MasterMachine("master", 1, ["a", "b"])
     sites = [FakeChild(machine, name, slot_count) for name in "ab"]
     spec, plan = build_job(replicas_by_file)
     job = ClusterJob(spec, BitMap(), Usage())
@@ -117,7 +117,7 @@ def test_outputs_behind_a_full_disk_are_recomputed_although_a_chunk_was_once_dup
 
 
 def test_job_without_its_plan_keeps_unsaved_holdings_and_revokes_saved_ones():
-    machine = MasterMachine("master", 1, {}, ["a"])
+    machine = MasterMachine("master", 1, ["a"])
     site = FakeChild(machine, "a", slot_count=10)
     spec, plan = build_job(["a"] * 4)
     job = ClusterJob(spec, BitMap([0]), Usage())

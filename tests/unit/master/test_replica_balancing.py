@@ -19,7 +19,7 @@ class Cluster:
     """Sites "a" and "b". Each worker has one slot, and a storage root with its own name, such as "a0"."""
 
     def __init__(self, replicas_by_file, worker_count):
-        self.machine = MasterMachine("master", 1, {}, ["a", "b"])
+        self.machine = MasterMachine("master", 1, ["a", "b"])
         self.sites = {name: FakeChild(self.machine, name) for name in "ab"}
         self.workers = {site: [f"{site}{index}" for index in range(worker_count)] for site in "ab"}
         for name, site in self.sites.items():

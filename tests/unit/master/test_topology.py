@@ -14,7 +14,7 @@ ROOTS = [f"disk{index}" for index in range(60)]
 
 
 def start_cluster(generator):
-    machine = MasterMachine("master", 1, {}, [])
+    machine = MasterMachine("master", 1, [])
     sites = [FakeChild(machine, name) for name in "abc"]
     _, plan = build_job(generator.sample(ROOTS, generator.randint(1, 2)) for _ in range(100))
     return machine, sites, plan

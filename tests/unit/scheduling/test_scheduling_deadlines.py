@@ -72,7 +72,7 @@ def test_overdue_chunk_is_eventually_duplicated_at_a_busy_site():
 
 @pytest.mark.parametrize("speculation", [True, False])
 def test_outputs_behind_a_full_disk_are_recomputed_although_no_single_site_stores_their_files(speculation):
-    machine = MasterMachine("master", 1, {}, list("abc"))
+    machine = MasterMachine("master", 1, list("abc"))
     *sites, full = (FakeChild(machine, name) for name in "abc")
     full.uplink.set_member(build_member("c", 1))
     spec, plan = build_job("ab")

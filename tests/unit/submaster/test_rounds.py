@@ -32,7 +32,7 @@ class Site:
     """Each worker stores `chunks_per_worker` chunks."""
 
     def __init__(self, chunks_per_worker=1, chunk_seconds=10.0, partial_bytes=20_000_000):
-        self.machine = SubmasterMachine(build_member(""), ["master"], {})
+        self.machine = SubmasterMachine(build_member(""), ["master"])
         self.packetizer = self.machine.packetizer
         self.packetizer.lease_deadline = math.inf
         self.receive_report = self.machine.receive_report

@@ -25,7 +25,7 @@ from tests.unit.scheduling_fakes import (
 
 
 def start_site(worker_names, slot_count=1):
-    machine = SubmasterMachine(build_member(""), ["master"], {})
+    machine = SubmasterMachine(build_member(""), ["master"])
     machine.packetizer.lease_deadline = math.inf
     return machine, [FakeChild(machine, name, slot_count) for name in worker_names]
 
