@@ -156,9 +156,9 @@ def test_files_are_scanned_again_if_the_leader_changes_before_the_submission(dir
     write_large_file(directory / "west/failover.root")
     resolve_files = client._resolve_files
 
-    def resolve_and_restart(datasets):
+    def resolve_and_restart(*arguments):
         monkeypatch.undo()
-        manifests = resolve_files(datasets)
+        manifests = resolve_files(*arguments)
         restart_master(cluster)
         return manifests
 

@@ -9,7 +9,7 @@ import uproot
 
 from livehist.errors import InvalidRequestError, ReadError
 from livehist.events.cache.lru_cache import LruCache
-from livehist.events.decoding import compression
+from livehist.events.decoding import baskets
 from livehist.events.lazy_events import build_events
 from livehist.events.reader import EventReader
 from livehist.events.sources import open_source
@@ -93,7 +93,7 @@ def test_columns_of_a_collection_share_their_offsets(tmp_path):
 
 def test_basket_that_spans_chunks_is_decompressed_once_and_not_aliased(tmp_path, open_remote, monkeypatch):
     source, record = open_remote(write_ttree(tmp_path / "a.root", COLUMNS, CODECS["lzma"]))
-    monkeypatch.setattr(compression, "_decode_xz", decompressor := mock.Mock(wraps=compression._decode_xz))
+    monkeypatch.setattr(baskets, "decode_values", decompressor := mock.Mock(wraps=baskets.decode_values))
     reader = EventReader()
     for start in range(0, 1000, 250):
         [(_, values)] = reader.open_chunk(source, record, start, start + 250).read_buffers(["Muon_pt"])
