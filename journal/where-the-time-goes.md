@@ -194,7 +194,7 @@ the query's CPU time per slot, plus 0.1 s of round trips, or 1.3 s for a pipelin
 | --- | --- | --- | --- | --- | --- | --- |
 | All bytes | **335** | 172; 1.95 | 278, 300, 334 | 75, 7, 0, 8, 2, 7% | Six workers that hold each other's replicas were slow together. | Not run |
 | A quarter | **67.1** | 43.2; 1.55 | 56.7, 61.4, 66.1 | 71, 11, 0, 7, 3, 7% | The same | Unfinished at 200 |
-| A quarter; 24 workers lose power at 18, the leader at 28, and a site is cut off from 42 to 62 | 88.2 | 49, for the slots that remained; 1.8 | 69.2, 76.7, 86.9 | From 31 on: 60, 9, 0, 6, 3, 22% | Files whose other replica was dead waited for the site. | Unfinished at 170 |
+| A quarter; 24 workers lose power at 18, the leader at 28, and a site is cut off from 42 to 62 | 88.2 | 49, for the slots that remained; 1.8 | 69.2, 76.7, 86.9 | From 31 on: 60, 9, 0, 6, 3, 22% | Probably files whose other replica was dead, which waited for the site | Unfinished at 170 |
 | A skim of a fifth of the bytes, under the same faults | **Not complete**: all chunks at 165 | 40 | 135, 148, 165 | From 29 on: 30, 16, 0, 9, 8, 37% | The saturated leader; see below | Not run |
 | Registration of 64 TB | 211 | About 80, the median worker's busy time | 151, 200, 210 | 25, 13, 1, 1, 2, 59% | Each site's batch waits for its slowest root. | About 490 |
 | Three cached columns of small files | 1.19, 1.41, 1.43, 1.57; the first 2.12 | 0.29; 4.9 | 0.46, 0.73, 1.22 | 33, 8, 0, 6, 2, 52% | A dozen chunks waited for a neighbor's bytes. | 1.9 to 2.4; 7.9 |
@@ -210,8 +210,8 @@ the query's CPU time per slot, plus 0.1 s of round trips, or 1.3 s for a pipelin
   a view had half of the events, or 1.19 times by the workers' own progress. For a quarter it came at 0.95, and with faults at 1.07.
 - **Views are frequent, but their coverage is not.** They were at most 4.0 s apart, and 6.2 s at the leader's loss. Yet only an epoch, every 8 s, adds much: a sample adds one worker's chunks, 0.01%.
   The quarter showed 85% from 52 s to 66 s. `benchmarks.full_size` now also reports the longest wait for an average second's events.
-- **The faults cost 21 s,** of which the missing slots explain 8 s. The next leader led after 1.0 s and had loaded its records after 1.7 s. The workers lost about a second to that, and 2.6% of the calls were repeated.
-- **The skim exposed passes over all parts.** From about 70 s on, the leader used a whole core, two thirds of it on auditing 64,000 parts after every inventory and every repair. Some parts had both
+- **The faults cost 21 s,** of which the missing slots and the repeated calls explain 8 s. The next leader led after 1.0 s and had loaded its records after 1.7 s. The workers lost about a second to that, and 2.6% of the calls were repeated.
+- **The skim exposed passes over all parts.** From about 70 s on, the leader used a whole core, a third to two thirds of it on auditing 64,000 parts after every inventory and every repair. Some parts had both
   copies on dead workers, so the query stayed `running` at 100%, and `stop()` took 63 s. Its rows were therefore not checked. Even before the first fault it ran at a third of a scan's rate, with the workers' kernels at 26%.
   Each part is copied to another site, and this emulated network delays the first packets to a peer that has been silent for 30 s.
 - **Registration has a barrier.** A site scans 16 files per root and waits for all 80 roots. One worker was busy for all 200 s, and the median one for 38% of them. Every replica must be read, so the slowest root
@@ -237,3 +237,62 @@ The mean worker spent 25% computing, 17% in the kernel, 12% sending and merging,
   view after 1 s, and then waited behind other users' chunks there.
 - **The slowest trials had 22 MB results.** Their chunks ended after 1 to 1.6 s, the last batch arrived at 3.4 to 4.8 s, and the commit and the client took a second each. Start-up was 40% of all trials' slot time.
 - **The control plane is near its limit.** During the burst, the leader used 0.92 cores and the first site's sub-master 0.86. Planning was the largest part of both, with 14 to 16% of a core.
+
+## 23df4cb7: twelve workers, beside 6a38a05d and Dask
+
+All three ran on the same machines, one after the other. The bare loop ran at 349 to 500 MB/s per core between them. Every view and result was checked and right. Each figure is one run.
+
+| Query | 6a38a05d | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Disks delivered | Dask |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All bytes | 261 | **179** | 161; 1.11 | 177.2, 177.9, 178.0 | 86, 8, 0, 4, 2, 0% | 738 of 817 GB | 390 |
+| A quarter | 50.7 | 46.9, 47.5 | 41.6; 1.13 | 45.8, 46.5, 46.6 | 78, 14, 0, 5, 2, 1% | 167, 151 of 205 GB | 123, 124, 131 |
+| A quarter, from disks of 150 MiB/s | | 81.5 | 65, for the bytes delivered; 1.25 | 79.9, 80.4, 80.7 | 48, 9, 37, 4, 1, 1% | 123 GB | |
+| Registration | 79.7 | 63.7 | | | | | |
+
+**The regression of 53a12d52 has gone.** It had two causes, whose gains were not measured separately here: Python per branch, and four extra calls per file that timed a chunk which was already divided by its bytes.
+There is no tail. What remains above the bare loop is about the histogram that the loop does not fill, and the daemon's 4%. Slow disks are still idle for a fifth of the time.
+
+Dask ran `benchmarks.full_size.dask_peer`: one task per file on either of its holders, outputs added in place in each worker and reduced once, and the allocator's and the garbage collector's tuning. Memory-mapped files with 40,000 and 5,000
+events per call took 124 and 131 s, and plain reads with 20,000 took 123 s. Its workers were busy throughout, with the interpreter and zstd at 27% each and the kernel at 22%. **livehist is 2.2 and 2.6 times as fast, and misses the target of 3.**
+Three times Dask's speed would be 130 and 41 s, which is no more than the bare loop needs. Only a faster decompressor could meet it.
+
+## 9d954032: 480 workers again
+
+These machines were faster, with the bare loop at 256 to 790 MB/s and 454 on average, but more contended: in traffic, the mean worker lost 8% of its time to other tenants, and sub-masters up to 55%.
+**Differences from 6a38a05d in the small queries are therefore within the machines' differences.** Every checked view and result was right. Each figure is one run. The skim was not repeated.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last | At 6a38a05d |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes; 24 workers lose power at 50, the leader at 70, and a site is cut off | **236** | 147 without faults; 1.60 | 189, 216, 235 | From 71 on: 58, 9, 0, 5, 5, 22% | A group of replica holders with a slow member | 335 without faults; 1.95 |
+| Registration of 64 TB | 304; 97% at 143 | | | | One very slow worker | 211 |
+| Three cached columns | 1.16, 1.25, 1.32; the first 2.25 | 0.29; 4.3 | 0.39, 0.62, 1.01 | 39, 12, 0, 9, 4, 36% | Slow machines, and first reads from neighbors | 1.19 to 1.57 |
+| 22 MB | 7.5, 8.2; 10.0 with two workers under profilers | 3.0; 2.6 | 3.7, 4.5, 5.7 | 37, 18, 0, 15, 9, 21% | The site with the most data | 7.7 to 9.0 |
+| Combinatorics | 11.0, 15.0 | 2.8; 4.6 | 7.0, 8.0, 10.7 | 32, 17, 0, 9, 8, 34% | That site's chunks of 100,000 costly events | 12.2, 14.6 |
+
+- **All bytes meet the brief under faults.** Views were at most 4.8 s apart, at the leader's loss. Sites now flush in turn, so from 8 s on almost every view added 0.7%, about every 1.3 s. The partition was set for 20 s,
+  but the site ran no calls for only about 11 s. Only the dead workers' unsaved calls were repeated, 417 of 272,000.
+- **Its tail is now what stands in the way.** All workers were busy for 165 s, at about 1.2 times the bare loop's time per byte, and the rest took 70 s. The end came at 1.17 times twice the time to half of the events, against a target of 1.15.
+  Speeds differed by 3x, and each closed group of six workers must finish its own files, some with five members. No byte came from another node.
+- **22 MB still take 1.9 to 2.5 s after the last chunk,** although they now stream by segment. The last site's round takes 1.3 to 2.2 s.
+
+### One slow holder collapses open traffic
+
+The arrivals were the same as at 6a38a05d. **Only 229 of 270 queries completed.** Owners cancelled a few, and the rest had not ended 40 s after the last arrival. Trials took 1.8 s in the median and 52 s at p95, and views were up to 95 s apart.
+
+One worker at the site with the most data lost 35 to 40% of its time, and was several times slower than the others. It held the only replica of many files. From the first seconds on, its whole core went to sending
+12 to 16 MB/s, 2.5 GB in all, and its own executors got 1 to 3% of it: they made 4 to 9 calls in 30 s, where its neighbors made 300. Of the calls that started over 40 s into their query, 1,932 read its files, and at most 339 those of any other worker.
+
+- **Nothing limits or orders the reads from one source.** Workers waited 80,000 s for bytes, against 9,800 s at 6a38a05d. A trial of 16 files waited 107 s behind the reads of whole data sets.
+- **Idle workers at all sites took its chunks,** though no other source existed. Each of them added to its load, and every query fetched the same files again.
+- **Whether the commits in between made this worse is unknown.** The first cluster had no such machine at that site, and cfeec5f once collapsed in the same way.
+
+The remedies to try are a limit on the readers of a slow source, reads ordered by the service that their query has had, and a cached copy on the first worker that fetches a file.
+
+### Registration on storage that verifies its checksums
+
+Sixty workers registered 20,000 sparse files of 2 GB from one XRootD server of four cores per site. Each file had the real metadata of 440 branches and a UUID of its own, no baskets, and a made-up checksum.
+
+| Server | Time | Bottleneck |
+| --- | --- | --- |
+| A program prints each checksum, 16 at a time (23df4cb7) | 464 | Workers were 88% idle, between pauses of about 16 s. Probably the server's queue overflowed, and it told them to wait. |
+| The same, 400 at a time | 94% at 138; stopped | The servers spent 68% in the kernel, probably on starting that program. |
