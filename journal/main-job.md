@@ -70,4 +70,8 @@ Seconds, from one client process on an idle machine.
 
 The sum is 1.4x as fast as the baseline, and 1.2x as fast as the previous release. At aa02ef6, first runs added 0.7 to 0.8 s.
 
-At 371d4881, with a process per analyst, the sum was 3.65 s (3.62 to 3.68) against 3.42 s (3.33 to 3.57) at 94c0d2c. The difference has not been profiled.
+At 371d4881, with a process per analyst, the sum was 3.65 s (3.62 to 3.68) against 3.42 s (3.33 to 3.57) at 94c0d2c. The three analyses' own medians added up to 3.62 and 3.55 s.
+
+No cause was found at b7eee29b. With one worker pinned to a core, 18 queries of each analysis used the same CPU time in both versions, within a spread of 25%, and the executors' `perf` samples differed by under 7% in either direction.
+The whole job, once each on a loaded machine, took 3.12 s against 2.88, with about 10% more CPU time per slot; the time after the last chunk was the same. With the same benchmark code for both, the first runs took 5.4 s against 13.7,
+because each new client process makes the workers of 94c0d2c start an interpreter. A difference of 7% needs a quiet machine to resolve, and remains open.

@@ -286,7 +286,7 @@ One worker at the site with the most data lost 35 to 40% of its time, and was se
 - **Idle workers at all sites took its chunks,** though no other source existed. Each of them added to its load, and every query fetched the same files again.
 - **Whether the commits in between made this worse is unknown.** The first cluster had no such machine at that site, and cfeec5f once collapsed in the same way.
 
-The remedies to try are a limit on the readers of a slow source, reads ordered by the service that their query has had, and a cached copy on the first worker that fetches a file.
+The remedies to try are a limit on the readers of a slow source, reads ordered by the service that their query has had, and a cached copy on the first worker that fetches a file. [Slow holders](slow-holders.md) has the first attempt.
 
 ### Registration on storage that verifies its checksums
 
@@ -296,3 +296,23 @@ Sixty workers registered 20,000 sparse files of 2 GB from one XRootD server of f
 | --- | --- | --- |
 | A program prints each checksum, 16 at a time (23df4cb7) | 464 | Workers were 88% idle, between pauses of about 16 s. Probably the server's queue overflowed, and it told them to wait. |
 | The same, 400 at a time | 94% at 138; stopped | The servers spent 68% in the kernel, probably on starting that program. |
+| The checksums are stored with the files, and the servers do not read ahead (62487824) | **30.3**; the target is 60 | Workers were about two thirds busy, and received 20 MB/s each. |
+
+A server that must compute or look up its checksums through a small queue would thus be slow with so many scanners at once.
+
+## 62487824: 60 workers
+
+Open traffic ran once, with the arrivals of d38844b7 and empty caches, on other machines. All 267 queries that were not cancelled completed, with right answers. Their CPU time was 26% of the slots' time, against 22% then.
+
+| Queries | Median | p95 | Slowest | At d38844b7 |
+| --- | --- | --- | --- | --- |
+| Trials of up to 30 files | 0.61 | 2.5 | 4.3 | 0.44, 1.8, 3.8 |
+| Scans of whole data sets | 1.1 | 3.4 | 6.0 | 1.3, 8.8, 10.6 |
+| The burst of six `combinatorics` | 16.8 | | 21.4 | 14.7, slowest 16.1 |
+| All that were not to be cancelled | 0.82 | 8.9 | 28.4 | 0.71, 10.6, 33.3 |
+
+The scans' tail is much shorter, and views were at most 3.9 s apart. **Trials and the burst are slower,** and these machines explain at most about half of that for trials. The mean worker spent 25% computing, 17% in the kernel, 11% sending and merging,
+3% stolen, 2% waiting within chunks and 42% without chunks. Start-up was 30% of the trials' slot time, and contention 22%.
+
+The 22 MB query took 6.0, 4.8 and 4.7 s, of which 1.3 to 1.5 s followed the last chunk. Dask then took 14.1, 11.5 and 13.0 s on the same machines. That is 2.7 times as long, and the target is 5. A fifth of Dask's time is 2.6 s, which is
+below the query's limit of 3.0 s.
