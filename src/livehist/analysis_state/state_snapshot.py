@@ -15,9 +15,11 @@ from contextvars import ContextVar
 from types import BuiltinMethodType, FunctionType, MethodWrapperType, ModuleType
 from typing import Any
 
+import numpy as np
+
 from livehist.analysis_state import object_graph
 from livehist.analysis_state import state_records as records
-from livehist.analysis_state.container_table import ContainerTable, select_rows
+from livehist.analysis_state.container_table import ContainerTable, get_ids, select_rows
 from livehist.analysis_state.object_graph import LibraryObjects
 from livehist.analysis_state.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
@@ -107,8 +109,8 @@ class StateSnapshot:
             children: list[Iterable[Any]] = []
             if rows := select_rows(level):
                 children.append(gc.get_referents(*rows))
-                row_ids = set(map(id, rows)) if len(rows) < len(level) else None
-                level = [value for value in level if id(value) not in row_ids] if row_ids else []
+                is_other = ~np.isin(get_ids(level), get_ids(rows)) if len(rows) < len(level) else ()
+                level = list(itertools.compress(level, is_other))
                 all_rows += rows
             children += [self._add_object(value, origin) for value in level]
             values = itertools.chain.from_iterable(children)
@@ -185,7 +187,7 @@ class StateSnapshot:
 
     def _select_new_objects(self, values: Iterable[Any], origin: StateOrigin) -> list[Any]:
         values = [value for value in values if type(value) not in SCALAR_TYPES]
-        objects = dict(zip(map(id, values), values, strict=True))
+        objects = dict(zip(get_ids(values).tolist(), values, strict=True))
         for known_objects in (self._objects, self._parent_objects):
             for key in objects.keys() & known_objects.keys():
                 del objects[key]
