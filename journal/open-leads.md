@@ -31,8 +31,12 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Lead | Evidence |
 | --- | --- |
-| Chunks of 5 s often stay undivided if only a third of the files are that slow. | An independent model's fault runs |
-| A script's function whose class body reads a global raises `NameError` on workers. | The same model; not compared with 94c0d2c |
-| A query whose chunks crash under ROOT's signal handler had not ended after 10 minutes. | Each attempt takes about 5 s. |
-| The jobs of a `pool run` that was killed stay until their time limit. | On Slurm |
-| After the next change of `INTERPRETATION_VERSION`, the background scan would hash files that were registered by their storage's checksum, and store their indexes under the wrong key. | From the source |
+| While every run of a site failed to store its derived files, two queries neither progressed nor ended for 65 s. | The pool simulation. That cause of the failures is removed, but the livelock is not. |
+| A friend that grows with `reuse=True` fails, instead of recomputing, if all copies of a reused file are lost before its publication. | From the source |
+| A script that `runpy` executes, and that assigns to a library's attribute, has that assignment dropped without an error. | Seen once |
+| `Runner.resume` ignores an added file if the query had skipped files or `max_events`, and a removed one if the new scan skips files. | An independent model |
+| A module that opens an unshipped file beside itself during its import gets `FileNotFoundError` without the remedy. | The same model |
+| `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
+| A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
+| Busy workers' spare executors may have raised the kernel's share from 17 to 28%. | One overloaded run on 480 workers, without a profile |
+| `test_corrections_are_loaded_once` failed in one of two runs of its directory, and passed four times with only its file. | Its message was not kept. |
