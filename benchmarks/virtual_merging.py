@@ -6,9 +6,11 @@ The files are those of `benchmarks.uneven`. Bytes are in multiples of the result
 import argparse
 import asyncio
 import itertools
+import math
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from random import Random
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -40,6 +42,7 @@ class Case(NamedTuple):
     file_count: int | None = None
     inject_fault: object = None
     lost_root: str | None = None  # The query omits the files that have no other replica.
+    steal_sigma: float = 0.0  # Of the logarithm of the factor by which other tenants slow a worker down.
 
 
 def kill_workers(world, cluster):
@@ -69,6 +72,7 @@ async def throttle_site(world, cluster):
 
 CASES = {
     "one": Case(),
+    "shared-hosts": Case(steal_sigma=0.3),
     "three": Case(query_count=3),
     "ten": Case(query_count=10),
     "long": Case(seconds_per_event=40e-6),
@@ -108,7 +112,7 @@ class SharedLinkCall(Call):
         byte_count, seconds_by_resource = min(remaining_bytes, SLICE_BYTES), {}
         for host, rate in ((source, WORKER_SEND_BYTES_PER_SECOND), (target, WORKER_RECEIVE_BYTES_PER_SECOND)):
             if host.role == "worker":
-                seconds_by_resource[host] = byte_count / rate
+                seconds_by_resource[host] = byte_count / rate / model.speed_by_worker[host.name]
                 model.transfer_seconds_by_worker[host.name] += byte_count / rate
             else:
                 seconds_by_resource[host, host is source] = byte_count / SERVER_BYTES_PER_SECOND
@@ -124,13 +128,14 @@ def simulate_case(worker_count, name, seed):
     case, build_contribution = CASES[name], Round.build_contribution
     model = build_model(Layout(seed, worker_count, round(worker_count * FILES_PER_WORKER)))
     model.received_bytes, model.shard_bytes_by_round = Counter(), {}
+    random = Random(seed)
+    model.speed_by_worker = {name: math.exp(-abs(random.gauss(0, case.steal_sigma))) for name in model.workers}
     files = [file for file in model.files if file.replicas != (case.lost_root,)][: case.file_count]
     analysis = Analysis(case.seconds_per_event, 10, case.result_bytes)
 
     def record_shard_bytes(round_, member):
-        contribution = build_contribution(round_, member)
-        model.shard_bytes_by_round[round_.id] = round_.partial_bytes / contribution.shard_count
-        return contribution
+        model.shard_bytes_by_round[round_.id] = round_.partial_bytes / len(round_.trees)
+        return build_contribution(round_, member)
 
     async def run_queries(client):
         users = [f"user{index}" for index in range(case.query_count)]

@@ -1,7 +1,8 @@
 """When the leader has the sites flush a job's outputs. See journal/flush-epochs.md.
 
-An epoch flushes every worker, and a sample only enough workers of one site for a live view. Neither depends on the
-load of the cluster, so a job that waits for slots moves no more bytes for it, apart from one sample per view.
+An epoch flushes every worker of a site, and a sample only enough of them for a live view. Periodic epochs rotate over
+the sites, so that each view adds a site's work. A job that waits for slots moves no more bytes for that, apart from one
+sample per view.
 """
 
 import math
@@ -20,18 +21,20 @@ from livehist.scheduling.constants import SITE_MOVE_SECONDS
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.
 EPOCH_INTERVAL_SECONDS = 8.0
+UNWATCHED_INTERVAL_SECONDS = 24.0  # For large results, whose epoch takes about 0.6 s of each worker's core.
+MIN_IDLE_SECONDS = 0.5  # A site that has had no chunk for this long flushes out of turn.
 EPOCH_BYTES_PER_SECOND = 30e6  # Into the leader, from the periodic epochs of all other jobs.
 MIN_WORK_TO_FLUSH_RATIO = 10  # Of the slot time since the previous epoch to the workers' time for the next.
 MIN_UNFINISHED_RATIO = 0.3  # Of unfinished to unflushed chunks. Below it, an epoch would delay the final flush.
+MAX_POSTPONEMENT_SECONDS = 2.5  # Of an epoch, for that reason.
 MAX_STALLED_WORK_FRACTION = 0.1  # A job has stalled if one interval adds no more to its unflushed slot time.
 MAX_SHORT_JOB_CHUNKS = 64  # Such a job drains once it is granted, since its chunks rarely move between sites.
 MIN_STRAGGLER_TIMEOUT_SECONDS = 1.5
 SAMPLE_BYTES_PER_SECOND = 6e6
 MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
+MAX_SAMPLE_DUTY_CYCLE = 1 / 3  # A sample that arrives this much faster than that rate assumes is followed sooner.
 MAX_SAMPLE_INTERVAL_SECONDS = 3.5  # Keeps the gap between views under 5 s.
-FAILOVER_SAMPLE_INTERVAL_SECONDS = (
-    1.5  # Keeps it so across a failover, while all jobs' samples stay within the next rate.
-)
+FAILOVER_SAMPLE_INTERVAL_SECONDS = 1.5  # Keeps it so across a failover, while all samples stay within the next rate.
 FAILOVER_SAMPLE_BYTES_PER_SECOND = 45e6
 MAX_SAMPLES_PER_SECOND = 50  # Of all jobs.
 
@@ -42,6 +45,10 @@ class _Site:
 
     order: FlushOrder
     sampled_at: float = -math.inf
+    epoch_count: int = 0  # Of those that only this site had.
+    flushed_at: float = -math.inf  # The start of the last of them.
+    flushed_slot_seconds: float = -math.inf  # Those of the job at that time.
+    idle_since: float = math.inf
     expected_bytes: int = 0
     deadline: float = -math.inf
 
@@ -67,6 +74,7 @@ class FlushSchedule:
         self._epoch = 0
         self._epoch_started_at = self._stall_checked_at = math.inf  # Finite from the job's first outputs on.
         self._epoch_slot_seconds = self._stall_slot_seconds = job.usage.slot_seconds  # The values at those times.
+        self._turn_started_at = -math.inf  # That of the last periodic epoch of one site.
         self._draining_since = math.inf
         self._straggler_epoch_count = 0
         self._sample_site = ""  # That of the last sample, until its batch arrives.
@@ -82,10 +90,12 @@ class FlushSchedule:
     def count_in_flight_bytes(self, now: float) -> int:
         return sum(site.expected_bytes for site in self._sites.values() if now < site.deadline)
 
-    def record_batch(self, site: str) -> None:
+    def record_batch(self, site: str, now: float) -> None:
         self._sites[site].deadline = -math.inf
         if site == self._sample_site:
-            self._sample_site = ""
+            self._sample_site, sampled_at = "", self._sites[site].sampled_at
+            interval = max(MAX_SAMPLE_INTERVAL_SECONDS, (now - sampled_at) / MAX_SAMPLE_DUTY_CYCLE)
+            self._next_sample_at = min(self._next_sample_at, sampled_at + interval)
 
     def tick(self, job_count: int, now: float, silent_sites: Container[str] = ()) -> None:
         if self._sample_site in silent_sites:  # Another site must provide the next view.
@@ -103,8 +113,17 @@ class FlushSchedule:
             self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
             if self._is_draining():  # It ends sooner without a live view.
                 self._next_sample_at += min(1.0, 2 * estimate_transfer_seconds(result_bytes))
-        if self._is_periodic_epoch_due(reports, now) or self._detect_stall(result_bytes, now):
+        flush_interval = self._job.spec.options.flush_interval
+        if now - self._epoch_started_at >= (
+            math.inf if flush_interval is None else flush_interval
+        ) or self._detect_stall(reports, result_bytes, now):
             self.start_epoch(now)
+        elif flush_interval is None and (name := self._select_epoch_site(reports, silent_sites, now)):
+            site = self._sites[name]
+            site.epoch_count += 1
+            site.flushed_at, site.flushed_slot_seconds = now, self._job.usage.slot_seconds
+            if is_large:  # Its batch gives the next view.
+                self._next_sample_at = max(self._next_sample_at, now + self.max_sample_interval)
         elif now >= self._next_sample_at and (self.needs_large_samples or not is_large):
             self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
             self._order_sample({name: report for name, report in reports.items() if name not in silent_sites}, now)
@@ -127,9 +146,9 @@ class FlushSchedule:
         # No chunk moves to an idle site this close to the end. Its early batch leaves the leader's link to the last.
         is_draining |= self._job.finish_seconds < SITE_MOVE_SECONDS + self._job.estimator.flush_seconds
         for name in self._job.ledger.holders:
-            order = self._sites[name].order
-            if (order.epoch, order.is_draining) != (self._epoch, is_draining):
-                self._send_order(name, replace(order, epoch=self._epoch, is_draining=is_draining), now)
+            order, epoch = self._sites[name].order, self._epoch + self._sites[name].epoch_count
+            if (order.epoch, order.is_draining) != (epoch, is_draining):
+                self._send_order(name, replace(order, epoch=epoch, is_draining=is_draining), now)
 
     def _is_draining(self) -> bool:
         """Return whether every chunk that can be read has started, so that an idle site will get no other."""
@@ -141,18 +160,33 @@ class FlushSchedule:
             for holder in ledger.holders.values()
         )
 
-    def _is_periodic_epoch_due(self, reports: dict[str, JobReport], now: float) -> bool:
-        ledger, age = self._job.ledger, now - self._epoch_started_at
-        if (flush_interval := self._job.spec.options.flush_interval) is not None:
-            return age >= flush_interval
+    def _select_epoch_site(self, reports: dict[str, JobReport], silent_sites: Container[str], now: float) -> str | None:
+        """Return a site that has run out of chunks, or else the least recently flushed one if its turn has come."""
+        sites = {name: self._sites[name] for name in reports if name not in silent_sites}
+        for name, site in sites.items():
+            is_idle = reports[name].is_final and not (reports[name].is_collecting or reports[name].is_sending)
+            site.idle_since = min(site.idle_since, now) if is_idle else math.inf
+            if now >= max(site.idle_since + MIN_IDLE_SECONDS, site.flushed_at + self.epoch_interval):
+                return name
+        if not sites or now < self._turn_started_at + self.epoch_interval / len(reports):
+            return None
+        site = sites[name := min(sites, key=lambda name: sites[name].flushed_at)]
+        # After an epoch of all sites, the turns are spread around the time of the next.
+        first_turn_at = self._epoch_started_at + self.epoch_interval * (1 + 1 / len(reports)) / 2
+        due_at = max(first_turn_at, site.flushed_at + self.epoch_interval)
+        if self._job.unfinished_count < MIN_UNFINISHED_RATIO * len(self._job.ledger.claimed):
+            due_at += MAX_POSTPONEMENT_SECONDS
         flush_seconds = sum(report.flush_seconds for report in reports.values())
-        return (
-            age >= self.epoch_interval
-            and self._job.usage.slot_seconds - self._epoch_slot_seconds >= MIN_WORK_TO_FLUSH_RATIO * flush_seconds
-            and self._job.unfinished_count >= MIN_UNFINISHED_RATIO * len(ledger.claimed)
-        )
+        if now < due_at or self._count_unflushed_seconds(name) < MIN_WORK_TO_FLUSH_RATIO * flush_seconds:
+            return None
+        self._turn_started_at = now
+        return name
 
-    def _detect_stall(self, result_bytes: int, now: float) -> bool:
+    def _count_unflushed_seconds(self, site: str) -> float:
+        """Return the job's slot time since the last epoch of `site`."""
+        return self._job.usage.slot_seconds - max(self._epoch_slot_seconds, self._sites[site].flushed_slot_seconds)
+
+    def _detect_stall(self, reports: dict[str, JobReport], result_bytes: int, now: float) -> bool:
         """Return whether finished outputs have waited too long for the job's other chunks."""
         timeout = MIN_STRAGGLER_TIMEOUT_SECONDS + 4 * estimate_transfer_seconds(result_bytes)
         if now >= self._draining_since + timeout * 2**self._straggler_epoch_count:
@@ -164,7 +198,7 @@ class FlushSchedule:
         slot_seconds = self._job.usage.slot_seconds
         added_seconds = slot_seconds - self._stall_slot_seconds
         self._stall_checked_at, self._stall_slot_seconds = now, slot_seconds
-        return added_seconds <= MAX_STALLED_WORK_FRACTION * (slot_seconds - self._epoch_slot_seconds)
+        return added_seconds <= MAX_STALLED_WORK_FRACTION * max(map(self._count_unflushed_seconds, reports))
 
     def _order_sample(self, reports: dict[str, JobReport], now: float) -> None:
         """Ask the site that was sampled least recently, among those that are not flushing."""
@@ -198,11 +232,13 @@ class FlushSchedule:
 
 
 def space_epochs(schedules: Collection[FlushSchedule]) -> None:
-    """Lengthen the periodic epochs of concurrent jobs with large results, which would displace the samples."""
+    """Lengthen the periodic epochs of large results that nobody watches, or that would displace others' samples."""
     total_bytes = sum(schedule.epoch_bytes for schedule in schedules)
     for schedule in schedules:
         other_bytes = total_bytes - schedule.epoch_bytes if schedule.epoch_bytes else 0
-        schedule.epoch_interval = max(EPOCH_INTERVAL_SECONDS, other_bytes / EPOCH_BYTES_PER_SECOND)
+        is_unwatched = schedule.epoch_bytes and not schedule.is_watched
+        min_interval = UNWATCHED_INTERVAL_SECONDS if is_unwatched else EPOCH_INTERVAL_SECONDS
+        schedule.epoch_interval = max(min_interval, other_bytes / EPOCH_BYTES_PER_SECOND)
 
 
 def shorten_sample_intervals(schedules: Collection[FlushSchedule]) -> None:

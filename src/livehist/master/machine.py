@@ -160,7 +160,7 @@ class MasterMachine(Parent[ClusterJob]):
         if not super().accept_delivery(job_id, sender, coverage):
             return False
         self.jobs[job_id].deliveries.record_delivery(sender)
-        self.flush_schedules[job_id].record_batch(sender)
+        self.flush_schedules[job_id].record_batch(sender, self._ticked_at)
         return True
 
     def tick(self, now: float) -> None:

@@ -40,6 +40,45 @@ def test_job_with_fewer_slots_has_fewer_epochs(slot_count, expected_epoch):
     assert [(order.epoch, order.is_draining) for order in orders] == [(expected_epoch, False)] * 2
 
 
+def list_epoch_times(job, schedule, seconds):
+    times_by_site = {name: [] for name in CHUNKS_BY_SITE}
+    for tick in range(4 * seconds):
+        job.usage.slot_seconds += 25
+        schedule.tick(1, tick / 4)
+        for name, times in times_by_site.items():
+            times += [tick / 4] * (schedule.get_order(name).epoch - len(times))
+    return times_by_site
+
+
+def test_sites_have_their_periodic_epochs_in_turn():
+    assert list_epoch_times(*start_schedule(), 28) == {"a": [6, 14, 22], "b": [10, 18, 26]}
+
+
+def test_site_without_chunks_flushes_out_of_turn_once_per_interval():
+    job, schedule = start_schedule()
+    job.ledger.holders["b"].reported.is_final = True
+    assert list_epoch_times(job, schedule, 12) == {"a": [6], "b": [0.5, 8.5]}
+
+
+def test_unwatched_large_result_has_fewer_epochs():
+    job, schedule = start_schedule()
+    schedule.is_watched, schedule.epoch_bytes = False, 40_000_000
+    space_epochs([schedule])
+    assert list_epoch_times(job, schedule, 45) == {"a": [18, 42], "b": [30]}
+
+
+@pytest.mark.parametrize(("transfer_seconds", "expected_seconds"), [(4, 12), (30, 67)])
+def test_next_sample_of_a_huge_result_follows_the_speed_of_the_last(transfer_seconds, expected_seconds):
+    _, schedule = start_schedule(1_999_000_000)
+    schedule.epoch_interval, schedule._detect_stall, times = 1000, lambda *_: False, []
+    for now in range(100):
+        schedule.tick(1, now)
+        times += [now] * (sum(schedule.get_order(name).sample for name in "ab") - len(times))
+        if now == 1 + transfer_seconds:
+            schedule.record_batch("a", now)
+    assert times[:2] == [1, 1 + expected_seconds]
+
+
 def test_job_without_progress_has_an_epoch():
     assert run_schedule(*start_schedule(), 10, slot_count=0)[0].epoch == 1
 
@@ -73,7 +112,7 @@ def test_job_drains_once_no_chunk_would_move_to_another_site(finish_seconds, exp
 def test_batches_beyond_the_budget_wait_for_the_commit_of_earlier_ones():
     _, schedule = start_schedule(result_bytes=2_000_000_000, queued_count=0)
     schedule.update_orders(now=0.0)
-    schedule.record_batch("a")
+    schedule.record_batch("a", now=0.5)
     schedule.backlog_bytes = 2_000_000_000
     schedule.update_orders(now=1.0)
     assert [schedule.get_order(name).is_draining for name in "ab"] == [True, False]
@@ -86,7 +125,7 @@ def test_batches_beyond_the_budget_wait_for_the_commit_of_earlier_ones():
 def test_unwatched_job_has_epochs_and_only_small_samples(result_bytes, has_samples):
     job, schedule = start_schedule(result_bytes)
     schedule.needs_large_samples = False
-    orders = run_schedule(job, schedule, 10, slot_count=100)
+    orders = run_schedule(job, schedule, 11, slot_count=100)
     assert [(order.epoch, order.sample > 0) for order in orders] == [(1, has_samples)] * 2
 
 
