@@ -43,7 +43,7 @@ async def perform_merge(
     """Return the merged partial, or None after `machine.fail_merge`."""
     partials, merge.partials = merge.partials[::-1], []
     with isolate_merge_errors(machine, merge), metrics.MERGE_SECONDS.time():
-        return await merge_partials(partials) if partials[1:] else partials[0]
+        return partials[0] if len(partials) == 1 else await merge_partials(partials)
     return None
 
 

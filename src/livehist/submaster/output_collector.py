@@ -96,7 +96,8 @@ class OutputCollector(Parent[SiteJob]):
             return False
         self._rounds.remove(round_)
         for name, chunks in round_.chunks_by_member.items():
-            self.accept_delivery(round_.job_id, name, chunks)
+            if chunks:
+                self.accept_delivery(round_.job_id, name, chunks)
             self._peer_groups.record_success(name)
         return True
 
@@ -137,6 +138,8 @@ class OutputCollector(Parent[SiteJob]):
         """A round with a late worker starts again without it, since every shard must sum the same members."""
         for round_ in list(self._rounds):
             late_seconds = self.get_flush(round_.job_id).compute_late_seconds(round_.entry_count)
+            if round_.open_members:
+                self._mark_changed(round_.job_id)
             if names := [name for name in round_.workers if now - self.children[name].last_received_at > late_seconds]:
                 self.abort_round(round_, names, now)
                 self._group_rounds_until = now + rounds.GROUP_ROUND_SECONDS
@@ -149,8 +152,12 @@ class OutputCollector(Parent[SiteJob]):
         flushes, self._changed_flushes = self._changed_flushes, {}
         for job_id, flush in flushes.items():
             flush.update_awaited_chunks(functools.partial(self._is_late, flush, now=now), now)
+            for round_ in [item for item in self._rounds if item.job_id == job_id and item.open_members]:
+                self._close_members(round_, flush, now)
             if flush.awaited:
                 self._collect_partials(flush, now)
+            elif flush.may_start_early_round and not self._rounds and now >= self._group_rounds_until:
+                self._start_early_round(flush, now)
             if reason := flush.take_batch_reason(now):
                 self._batch_reasons[job_id] = reason
 
@@ -177,9 +184,40 @@ class OutputCollector(Parent[SiteJob]):
             if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count):
                 sizes = {name: size for name, size in sizes.items() if name not in round_sizes}
                 if rounds.may_start(round_sizes.values(), self._rounds):
-                    self._start_round(job, round_groups, round_sizes, entry_count, now)
+                    self._start_round(job, round_groups, round_sizes, entry_count, now, [])
         for name in sizes:
             self._request_delivery(flush, name)
+
+    def _start_early_round(self, flush: SiteFlush, now: float) -> None:
+        """Once half of the workers have finished, their shards travel while the others run their last chunks."""
+        job = flush.job
+        counts = {
+            name: count
+            for name, holder in job.ledger.holders.items()
+            if ((count := len(job.compute_unfinished(name))) or holder.claimed)
+            and self._is_reachable(name, now)
+            and not self._is_transferring(flush, name)
+        }
+        open_members = [name for name, count in counts.items() if count or job.has_contested_claim(name)]
+        sizes = {name: max(job.partial_bytes, job.ledger.holders[name].reported.ready_bytes) for name in counts}
+        entry_count = max((job.ledger.holders[name].reported.entry_count for name in counts), default=0)
+        finished_sizes = [size for name, size in sizes.items() if name not in open_members]
+        if 0 < len(open_members) <= len(finished_sizes) and rounds.is_worthwhile(finished_sizes, entry_count):
+            groups = [sorted(group, key=lambda name: counts.get(name, 0)) for group in self._peer_groups.list_groups()]
+            flush.early_round_count += 1
+            self._start_round(job, groups, sizes, entry_count, now, open_members)
+
+    def _close_members(self, round_: Round, flush: SiteFlush, now: float) -> None:
+        job = flush.job
+        for name in list(round_.open_members):
+            claims = job.compute_confirmed_claims(name) if name in job.ledger.holders else BitMap()
+            is_due = not job.compute_unfinished(name) or claims.intersect(flush.awaited)
+            if name not in job.ledger.holders or (is_due and not claims):  # It may have forgotten the job.
+                self.abort_round(round_, (), now)
+            elif (is_ready := is_due and not job.has_contested_claim(name)) or now >= round_.closes_at:
+                round_.open_members.remove(name)
+                round_.chunks_by_member[name] = claims if is_ready else BitMap()
+                self._notify_child(name, job.spec.id)
 
     def _is_late(self, flush: SiteFlush, name: str, now: float) -> bool:
         if (silent_seconds := now - self.children[name].last_received_at) <= MIN_LATE_SECONDS:
@@ -207,7 +245,13 @@ class OutputCollector(Parent[SiteJob]):
             self._notify_child(name, job.spec.id)
 
     def _start_round(
-        self, job: SiteJob, names_by_group: list[list[str]], sizes: dict[str, int], entry_count: int, now: float
+        self,
+        job: SiteJob,
+        names_by_group: list[list[str]],
+        sizes: dict[str, int],
+        entry_count: int,
+        now: float,
+        open_members: list[str],
     ) -> None:
         groups = [
             {name: self.children[name].report.address for name in group if self._is_reachable(name, now)}
@@ -217,19 +261,23 @@ class OutputCollector(Parent[SiteJob]):
         round_ = Round(
             id=f"{self.incarnation}/{self._round_count}",
             job_id=job.spec.id,
-            chunks_by_member={name: job.compute_confirmed_claims(name) for name in sizes},
-            trees=rounds.build_trees(list(filter(None, groups)), sizes),
+            chunks_by_member={name: job.compute_confirmed_claims(name) for name in sizes if name not in open_members},
+            trees=rounds.build_trees(
+                list(filter(None, groups)), sizes, rounds.EARLY_SUMMER_FRACTION if open_members else 1.0
+            ),
             partial_bytes=max(sizes.values()),
             entry_count=entry_count,
+            open_members=open_members,
+            closes_at=now + rounds.MAX_OPEN_SECONDS if open_members else math.inf,
         )
         self._rounds.append(round_)
         self._new_rounds.append(round_)
-        for name in sizes:
+        for name in round_.chunks_by_member:
             self._notify_child(name, job.spec.id)
 
     def _find_round(self, job_id: str, member: str) -> Round | None:
         for round_ in self._rounds:
-            if round_.job_id == job_id and member in round_.chunks_by_member:
+            if round_.job_id == job_id and (member in round_.chunks_by_member or member in round_.open_members):
                 return round_
         return None
 

@@ -6,7 +6,7 @@ partial's worth of bytes, and so does the sub-master. See journal/merge-path.md 
 
 import math
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from pyroaring import BitMap
@@ -28,6 +28,8 @@ MAX_ENTRY_BOUND_DIRECT_COUNT = 6  # Or this many, if their dict entries cost mor
 MAX_RUNNING_ROUNDS = 2
 OVERTAKING_SIZE_RATIO = 4  # A round does not wait for one that moves this multiple of its bytes.
 GROUP_ROUND_SECONDS = 30.0  # For this long after a worker was late, each group has a round of its own.
+MAX_OPEN_SECONDS = 1.5  # An early round waits this long for the last chunks of its members.
+EARLY_SUMMER_FRACTION = 0.75  # Of each group. The workers that finish last, which are often slow, only send.
 FIRST_BACKOFF_SECONDS = 10.0
 
 
@@ -37,6 +39,7 @@ class Round:
 
     Each member keeps its partial frozen until then, so an aborted round loses nothing.
     `partial_bytes` and `entry_count` are the largest of any member.
+    `open_members` still run chunks. Each contributes when it has finished, or contributes nothing at `closes_at`.
     """
 
     id: str
@@ -45,18 +48,23 @@ class Round:
     trees: list[ShardTree]
     partial_bytes: int
     entry_count: int = 0
+    open_members: list[str] = field(default_factory=list)
+    closes_at: float = math.inf
 
     @property
     def fetch_timeout(self) -> float:
-        return compute_transfer_timeout(self.partial_bytes, self.entry_count)
+        open_seconds = MAX_OPEN_SECONDS if self.closes_at < math.inf else 0.0
+        return open_seconds + compute_transfer_timeout(self.partial_bytes, self.entry_count)
 
     @cached_property
     def workers(self) -> list[str]:
         """Its members, and the workers that sum their shards."""
         return sorted({name for tree in self.trees for name in tree.iter_workers()})
 
-    def build_contribution(self, name: str) -> Contribution:
+    def build_contribution(self, name: str) -> Contribution | None:
         """A worker must be able to receive a shard from each of its sources in half of a transfer's timeout."""
+        if name in self.open_members:
+            return None
         timeout = compute_transfer_timeout(self.partial_bytes)
         max_shard_bytes = timeout * WORKER_BYTES_PER_SECOND / 2 / len(self.trees[0].sources)
         return Contribution(self.id, self.chunks_by_member[name], len(self.trees), max_shard_bytes)
@@ -76,13 +84,19 @@ def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:
     return len(job_ids) < MAX_RUNNING_ROUNDS
 
 
-def build_trees(groups: list[dict[str, str]], size_by_member: Mapping[str, int]) -> list[ShardTree]:
+def build_trees(
+    groups: list[dict[str, str]], size_by_member: Mapping[str, int], summer_fraction: float = 1.0
+) -> list[ShardTree]:
     """Return a tree for each shard. `groups` have the addresses of all reachable workers by name.
 
     The workers that sum a shard do not depend on which workers are members, so all rounds use the same connections.
+    Only the first `summer_fraction` of each group sums shards.
     """
     worker_count = sum(map(len, groups))
-    shard_count = min(worker_count // len(groups), math.ceil(max(size_by_member.values()) / SMALL_PARTIAL_BYTES))
+    shard_count = min(
+        math.ceil(summer_fraction * (worker_count // len(groups))),
+        math.ceil(max(size_by_member.values()) / SMALL_PARTIAL_BYTES),
+    )
     leaves = [[ShardTree(*worker) for worker in group.items() if worker[0] in size_by_member] for group in groups]
     trees = []
     for index in range(shard_count):

@@ -5,12 +5,13 @@ from collections.abc import Callable
 
 from pyroaring import BitMap
 
-from livehist.control.flushing import compute_transfer_timeout, estimate_transfer_seconds
+from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
 from livehist.model.job_directives import FlushOrder
 from livehist.model.node_messages import FlushReason
 from livehist.submaster.site_job import SiteJob
 
 MAX_UNORDERED_BYTES = 4_000_000  # An idle site flushes up to this total without waiting for the leader.
+MAX_EARLY_ROUND_COUNT = 2  # Each sends the sub-master one more result if it closes before the site has finished.
 MAX_SAMPLE_BYTES = 4_000_000  # A sample has at least one partial.
 DELIVERY_OVERHEAD_SECONDS = 0.005  # A worker's time per partial, beside that for its bytes.
 MIN_LATE_SECONDS = 1.25  # Of silence, after which a flush goes on without a worker. Two heartbeats fit in it.
@@ -29,6 +30,7 @@ class SiteFlush:
         self.awaited = BitMap()
         self.deliveries: dict[str, tuple[BitMap, int]] = {}
         self.allows_rounds = job.spec.options.merge_tree
+        self.early_round_count = 0
         self.merging_bytes = 0  # Of delivered partials.
         self._order = FlushOrder(term=0)
         self.reason: FlushReason | None = None  # That of the next batch.
@@ -40,6 +42,13 @@ class SiteFlush:
     def is_idle(self) -> bool:
         """Whether the site has finished all its chunks."""
         return not self.job.unfinished_count
+
+    @property
+    def may_start_early_round(self) -> bool:
+        """Whether the final flush is near, and would be a round."""
+        is_ending = self._order.is_draining and not (self.is_idle or self.job.ledger.pending or self.awaited)
+        has_rounds = self.allows_rounds and self.job.partial_bytes >= SMALL_PARTIAL_BYTES
+        return is_ending and has_rounds and self.early_round_count < MAX_EARLY_ROUND_COUNT
 
     def compute_late_seconds(self, entry_count: int) -> float:
         timeout = compute_transfer_timeout(self.job.partial_bytes, entry_count)

@@ -93,7 +93,9 @@ class _JobOutputs:
         if self.frozen is not None and self.frozen.contribution != contribution:
             self.buffer.add_buffer(self.frozen.buffer)
             self.frozen = None
-        if contribution is not None and self.frozen is None:
+        if contribution is not None and not contribution.chunks:
+            self.frozen = self.frozen or FrozenPartial(contribution, MergeBuffer(self._job_id))
+        elif contribution is not None and self.frozen is None:
             self.confirm_claims(contribution.chunks)
             if self.buffer.coverage == contribution.chunks:
                 self.frozen, self.buffer = FrozenPartial(contribution, self.buffer), MergeBuffer(self._job_id)
