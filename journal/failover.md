@@ -58,6 +58,15 @@ have a gap under 5.3 s. With three masters, the successor also has only one link
 The order gained nothing on a quiet host. Probably the batches and the commit queue, which it did not order, decide who goes first; that was not traced. Its code is
 in the commit "Let a new leader load and save the queries with the oldest views first". Only fewer bytes per view would reach 5 s.
 
+With 60 queries, one run had gaps of 16.4 s for the median query and 22.4 s for the last, against 5.1 s without a fault. The takeover took 2.1 s, and the first commit a median of
+11.4 s more: 1.2 GB need 9.6 s on the one remaining link. Two earlier attempts with chunks of 1 s and unbounded waits did not end within 130 and 220 s; why is unknown.
+
+## The long history
+
+Seed 5, with sites of 14, 2 and 2 workers, ran for 4 of its 12 rounds on an idle machine: 86 faults, 12 drains and 3,080 views, no violation, and a lag of at most 3.6 s by the
+strict rule. The longest wait for a 20 MB view was 8.7 s. One round with six workers on three cores, at a load of 60, **violated `lag` 21 times, by up to 57 s**. No view was wrong,
+and each of its nine changes of the leader followed a fault.
+
 ## Other gaps over 5 s
 
 Seeded fault schedules on three cores of a loaded machine gave these causes.
