@@ -537,3 +537,46 @@ A review of the fault tests since 94c0d2c found one weaker check. The time limit
 It now does so only in seeds that inject faults of the metadata store.
 
 Not run: several machines, power losses, the 60-worker script, and reads over HTTP or XRootD.
+
+## Streaming, held sums, early takeovers, five masters and followers' views
+
+Another model that did not write the code ran these checks, usually two at once on eight cores of a busy machine. "Streams" extends "features" with five masters,
+TLS, two slots per worker, a dense 22 MB result, a skim, short chunks whose sums stay in executors, a kill of one worker's executors every 2 to 8 s, and 16
+further watchers of each query of one user. Eight of those always name a follower, and the others are default clients. "Rounds" has nine workers at one site, so that
+final flushes have rounds, and a user who watches one output, so that the result is prefetched. "Takeovers" mostly partitions, pauses and kills the leader of three.
+"Large" is the script for 20,000 files at six sites, with 24 workers instead of 60 and its overlapping faults.
+
+**No view was wrong, no coverage went down, and no lag exceeded 7.2 s.** Most runs still failed the limit of 5 s between views.
+
+| Commit | Run | Faults | Views | Maximum lag (s) | Gaps over 5 s (longest) | Load average | Faults during the longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 03d8e3ea | Standard | 24 | 773 | 2.4 | 4 (7.6 s) | 48 | Two of three masters were down. |
+| 03d8e3ea | Merges | 34 | 409 | 0.4 | 0 (3.5 s) | 76 | |
+| 03d8e3ea | Features, seed 3, all analyses | 40 | 1,610 | 3.9 | 20 (14.5 s) | 48 | Two sub-masters lost their disks in turn, and one was then paused. |
+| 03d8e3ea | Streams | 30 | 2,630 | 7.2 | 24 (9.3 s) | 57 | The leader was killed while a sub-master was throttled. |
+| 03d8e3ea | Rounds | 44 | 2,808 | 2.7 | 0 (4.3 s) | 65 | |
+| 03d8e3ea | Takeovers | 21 | 1,886 | 6.1 | 7 (7.1 s) | 72 | The leader's daemon was paused beside a live etcd, which takes the full 3 s to detect. |
+| 03d8e3ea | Large, 20 MB | 15 | 655 | 2.9 | 1 (5.1 s) | 62 | The leader and a whole site were paused. A short writing query, which the limit does not cover, had 12.5 s. |
+| 03d8e3ea | Large, a friend, up to 92% | 15 | 748 | 2.0 | 0 (4.2 s) | 39 | The same two pauses gave a short query 9.5 s. |
+| 925a33e8 | Standard | 26 | 860 | 5.6 | 6 (9.0 s) | 53 | The leader's site was killed, and a new leader's link was limited to 40 Mbit/s. |
+| 925a33e8 | Streams | 32 | 3,325 | 2.8 | 15 (6.2 s) | 56 | The leader's daemon was paused, and a site's only worker was killed. |
+
+Each watcher's gap counts, so one stall can count 17 times in "streams" and "takeovers". Four gaps of "features", of up to 11 s, had no fault; another cluster
+was starting on the same cores then. The friend's run ends at 92% because its state directory was deleted by mistake; its record was checked up to that time.
+
+In the last run, one subchunk started 0.08 s after a view had shown it, while its sub-master returned with an old disk. That is within the documented
+2.5 s, but the script's literal reading of "saved packets are not redone" reports it. No other saved event started again. In 17 partitions of the small cluster, the
+latest start at a cut-off site was 2.43 s after the cut, also with the leader there. So a successor need not wait for its predecessor's lease.
+Followers sent 1,886 views, 261 of them to default clients, and six more requests fell back to the leader.
+
+A review of the fault tests since b0e2cbc6 led to three changes:
+
+| Test | Weakness | Change |
+| --- | --- | --- |
+| Seeds with streamed partials | They ignored every `ProtocolError`. | Only a sub-master that reads its log at start may have one. |
+| Workers of a cut-off sub-master | It no longer noticed an idle worker that leaves late. | A worker that stays must hold chunks. |
+| A master's drain | Only a script outside the suite checked a peer's blobs, and it counted one file per result. | A cluster test compares all parts. It fails if one peer's copies are taken to suffice. |
+
+One test of scheduling is looser. A slow worker may now send 6 of 180 chunks instead of 1, since each site times one read. It sends 4, and the query takes 3% longer.
+
+Not run: several machines, power losses, results above 22 MB, and reads over HTTP or XRootD.
