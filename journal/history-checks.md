@@ -560,11 +560,12 @@ final flushes have rounds, and a user who watches one output, so that the result
 | 03d8e3ea | Large, a friend, up to 92% | 15 | 748 | 2.0 | 0 (4.2 s) | 39 | The same two pauses gave a short query 9.5 s. |
 | 925a33e8 | Standard | 26 | 860 | 5.6 | 6 (9.0 s) | 53 | The leader's site was killed, and a new leader's link was limited to 40 Mbit/s. |
 | 925a33e8 | Streams | 32 | 3,325 | 2.8 | 15 (6.2 s) | 56 | The leader's daemon was paused, and a site's only worker was killed. |
+| 925a33e8 | Large, a friend, with its publication interrupted | 3 | 188 | 0.7 | 0 (2.9 s) | 40 | The leader was killed. All 2 million rows were then read back correctly. |
 
 Each watcher's gap counts, so one stall can count 17 times in "streams" and "takeovers". Four gaps of "features", of up to 11 s, had no fault; another cluster
-was starting on the same cores then. The friend's run ends at 92% because its state directory was deleted by mistake; its record was checked up to that time.
+was starting on the same cores then. The first friend's run ends at 92% because its state directory was deleted by mistake; its record was checked up to that time.
 
-In the last run, one subchunk started 0.08 s after a view had shown it, while its sub-master returned with an old disk. That is within the documented
+In the second run of "streams", one subchunk started 0.08 s after a view had shown it, while its sub-master returned with an old disk. That is within the documented
 2.5 s, but the script's literal reading of "saved packets are not redone" reports it. No other saved event started again. In 17 partitions of the small cluster, the
 latest start at a cut-off site was 2.43 s after the cut, also with the leader there. So a successor need not wait for its predecessor's lease.
 Followers sent 1,886 views, 261 of them to default clients, and six more requests fell back to the leader.
