@@ -17,6 +17,7 @@ from livehist.system.confined_command import confine_command
 from livehist.system.hash_secret import HASH_SECRET_BYTES, build_interpreter_arguments, get_hash_secret
 from livehist.worker.executors import pool
 from livehist.worker.executors.environments import EnvironmentKey, EnvironmentTemplates
+from livehist.worker.executors.templates import Templates
 from tests.unit.execution_fixtures import create_project  # noqa: F401
 from tests.unit.storage_fakes import run_with_virtual_clock
 
@@ -186,7 +187,9 @@ async def test_killed_template_of_an_environment_is_started_again_at_once(tmp_pa
         open_environment=lambda _: contextlib.nullcontext(tmp_path), evict_environments=evict_environments
     )
     start = mock.AsyncMock(side_effect=[UnavailableError("killed"), None])
-    monkeypatch.setattr("livehist.worker.executors.templates.Templates.get_template", start)
+    # The pool of `run_local` may call `Templates.get_template` from its own thread, so only a subclass is patched.
+    templates_class = type("MockTemplates", (Templates,), {"get_template": start})
+    monkeypatch.setattr("livehist.worker.executors.environments.Templates", templates_class)
     environments, key = EnvironmentTemplates(None, store), EnvironmentKey("user", ("scales==1.0",), b"")
     with pytest.raises(UnavailableError, match="killed"):
         await environments.get_templates(key, tmp_path)
