@@ -37,11 +37,13 @@ async def perform_round(
         call_root = functools.partial(call_source, network, tree, timeout=round_.fetch_timeout)
         try:
             sums.append(shard := await fetch_shard(tree.name, request, call_root))
+            logger.debug("round %s: received the sum of shard %d from %s", round_.id, index, tree.name)
             with blame_worker(tree.name, round_.id):
                 return await results.open_partial(round_.job_id, shard, round_.partial_bytes)
         except ShardError as error:  # The other shards are awaited, so that one round identifies all such workers.
             return error
 
+    logger.debug("round %s of job %s has %d members", round_.id, round_.job_id, len(round_.chunks_by_member))
     try:
         outcomes = await run_all(request_sum(index, tree) for index, tree in enumerate(round_.trees))
         if names := [name for item in outcomes if isinstance(item, ShardError) for name in item.workers]:
@@ -52,6 +54,7 @@ async def perform_round(
             await wait_until_complete(partial)
         byte_count = sum(shard.estimate_bytes() for shard in sums)
         verdict.set_result(machine.finish_round(round_, partial, get_time()))
+        logger.debug("round %s has ended", round_.id)
         metrics.record_delivery(byte_count, verdict.result())
     except ShardError as error:
         if machine.packetizer.abort_round(round_, error.workers, get_time()):

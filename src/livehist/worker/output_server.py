@@ -101,10 +101,12 @@ class OutputServer:
         return response
 
     async def _split_partial(self, merge: Merge[Partial], frozen: FrozenPartial) -> None:
+        logger.debug("round %s: splitting %d partials", frozen.contribution.round_id, len(merge.partials))
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             contribution = frozen.contribution
             with isolate_merge_errors(self._machine, merge):
                 frozen.shards = await run_in_thread_if_large(partial.byte_count, _encode_shards, partial, contribution)
+            logger.debug("round %s: the shards are ready", contribution.round_id)
             self._machine.finish_merge(merge, partial)
             async with self._split_finished:
                 self._split_finished.notify_all()
@@ -130,6 +132,7 @@ class OutputServer:
         async def add_source(source: ShardTree) -> list[str]:
             try:
                 shard = await self._fetch_shard(request, source)
+                logger.debug("round %s: received shard %d from %s", request.round_id, request.index, source.name)
                 async with lock:
                     with blame_worker(source.name, request.round_id):
                         totals[:] = [await self._results.merge(request.job_id, [*totals, shard])]
@@ -139,12 +142,14 @@ class OutputServer:
                 return error.workers
             return []
 
+        logger.debug("round %s: summing shard %d", request.round_id, request.index)
         # Each shard begins with a different source, so that all links are busy from the start.
         sources = request.sources[request.index :] + request.sources[: request.index]
         if failed_workers := [name for names in await run_all(map(add_source, sources)) for name in names]:
             raise ShardError(failed_workers)
         total = await self._results.encode(request.job_id, totals[0], is_urgent=True)
         byte_count = total.estimate_bytes()
+        logger.debug("round %s: the sum of shard %d has %d bytes", request.round_id, request.index, byte_count)
         added_bytes = sum(byte_counts if total.parts.is_complete else estimates)  # Estimates ignore the packing.
         if byte_count > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * added_bytes):
             raise OutputError(f"the sum of shards of {added_bytes:,} bytes has {byte_count:,} bytes")
