@@ -5,9 +5,11 @@ import bisect
 import contextlib
 import glob
 import itertools
+import math
 import posixpath
-from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Mapping, Sequence
+import secrets
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Raw
@@ -40,6 +42,7 @@ from livehist.model.catalog_messages import (
     FileRequest,
     Listing,
     Outage,
+    ScanBatch,
     ScanDepth,
     ScanSite,
 )
@@ -57,14 +60,14 @@ RETRY_INTERVAL = 0.2
 OUTAGE_TIMEOUT = 60.0  # The default `unavailable_timeout` of a query.
 FIRST_OUTAGE_DELAY, MAX_OUTAGE_DELAY = 1.0, 8.0
 BACKGROUND_FILES_PER_SERVER = 4
-BATCHES_IN_FLIGHT = 2
+BATCHES_PER_SERVER = 2
 # A query with `max_events` opens this many further files under storage roots, in order to know the data set's size.
 MAX_NEEDLESS_FILE_COUNT = 100
 # A response for URLs under no storage root contains their indexes, which are taken to be large until one is known.
 MAX_BATCH_INDEX_BYTES = 128 << 20
 ASSUMED_INDEX_BYTES = 4 << 20
 
-_PROBE = ScanSite("probe", [])
+_PROBE = ScanSite("probe")
 
 
 class SiteLocation(NamedTuple):
@@ -266,10 +269,10 @@ class ClusterScan:
             return False
 
         async def read_stamps(site: str, roots: list[str]) -> None:
-            payload = encode({root: Raw(stamps.files_by_root[root]) for root in roots})
-            response = await self._call_site(site, ScanSite("describe", roots, ScanDepth.STAMP), payload)
-            for item in decode(response, dict[str, Descriptions]).values():
-                total.extend(item)
+            batches = {secrets.token_hex(8): ScanBatch(root, 0, Raw(stamps.files_by_root[root])) for root in roots}
+            while batches:
+                for _, item in await self._collect_batches(site, batches, ScanDepth.STAMP):
+                    total.extend(item)
 
         with contextlib.suppress(RegistrationError):  # A scan may do without that root, or names it.
             await run_all(itertools.starmap(read_stamps, self._group_by_site(stamps.files_by_root).items()))
@@ -514,35 +517,50 @@ class ClusterScan:
         queues = {root: deque(files[root]) for root in listings}
         sites_by_root = {root: self._list_scanning_sites(root, listings[root]) for root in listings if queues[root]}
 
-        def choose_batch_size(root: str) -> int:
-            listing = listings[root]
-            size = (
-                listing.server_count * BACKGROUND_FILES_PER_SERVER
-                if depth is ScanDepth.BACKGROUND_CONTENT
-                else max(1, listing.batch_size // len(sites_by_root[root]))
-            )
-            url_count = MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES)
-            return min(size, max(url_count, 1)) if root == EXTERNAL_ROOT else size
+        def iter_new_batches(root: str, batch_counts: Counter[tuple[str, int]]) -> Iterator[ScanBatch]:
+            """Give each server one batch before any gets another. The last files are divided evenly."""
+            listing, queue = listings[root], queues[root]
+            server_count, size = listing.server_count, listing.batch_size
+            if depth is ScanDepth.BACKGROUND_CONTENT:
+                size = BACKGROUND_FILES_PER_SERVER
+            if root == EXTERNAL_ROOT:
+                url_count = max(1, MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES))
+                server_count = min(server_count, url_count)
+                size = min(size, url_count // server_count)
+            share_count = server_count * (1 + BATCHES_PER_SERVER * (len(sites_by_root[root]) - 1))
+            size = max(1, min(size, math.ceil(len(queue) / share_count)))
+            for count, server_index in itertools.product(range(BATCHES_PER_SERVER), range(server_count)):
+                if queue and batch_counts[root, server_index] == count:
+                    batch_counts[root, server_index] += 1
+                    batch = [queue.popleft() for _ in range(min(size, len(queue)))]
+                    requests = [FileRequest(*file, known_files.get(file)) for file in batch]
+                    yield ScanBatch(root, server_index, Raw(encode(requests)))
 
-        def take_files(root: str) -> list[tuple[str, str]]:
-            return [queues[root].popleft() for _ in range(min(len(queues[root]), choose_batch_size(root)))]
-
-        async def describe_batches(site: str) -> None:
+        async def describe_at_site(site: str) -> None:
+            """A finished batch is replaced at once, so no server waits for a slower one."""
             roots = [root for root, sites in sites_by_root.items() if site in sites]
-            while batch := {root: take_files(root) for root in roots if queues[root]}:
-                requests = {root: [FileRequest(*file, known_files.get(file)) for file in batch[root]] for root in batch}
-                payload = await self._call_site(site, ScanSite("describe", list(batch), depth), encode(requests))
-                for root, result in decode(payload, dict[str, Descriptions]).items():
+            batches: dict[str, ScanBatch] = {}
+            while batches or any(queues[root] for root in roots):
+                batch_counts = Counter((batch.root, batch.server_index) for batch in batches.values())
+                for root in filter(queues.get, roots):
+                    batches |= {secrets.token_hex(8): batch for batch in iter_new_batches(root, batch_counts)}
+                for root, result in await self._collect_batches(site, batches, depth):
                     self._max_index_bytes = max([self._max_index_bytes, *map(len, result.indexes.values())])
                     if url_cache is not None:
                         await run_all(url_cache.add_index(*item) for item in result.indexes.items())
                     descriptions[root].extend(replace(result, indexes={}, postponed=[]))
                     queues[root].extendleft(reversed(result.postponed))
-                    self.described_count += len(batch[root]) - len(result.postponed)
+                    self.described_count += len(result.files) + len(result.problems)
 
-        sites = list(dict.fromkeys(itertools.chain(*sites_by_root.values())))
-        await run_all(map(describe_batches, sites * BATCHES_IN_FLIGHT))
+        await run_all(map(describe_at_site, dict.fromkeys(itertools.chain(*sites_by_root.values()))))
         return descriptions
+
+    async def _collect_batches(
+        self, site: str, batches: dict[str, ScanBatch], depth: ScanDepth
+    ) -> list[tuple[str, Descriptions]]:
+        """Wait until some of `batches` have finished. Remove those, and return each one's storage root and result."""
+        payload = await self._call_site(site, ScanSite("describe", depth=depth), encode(batches))
+        return [(batches.pop(key).root, item) for key, item in decode(payload, dict[str, Descriptions]).items()]
 
     def _list_scanning_sites(self, root: str, listing: Listing) -> list[str]:
         """Hashing a file stores its index at the site, which would otherwise hash it again at its first query."""

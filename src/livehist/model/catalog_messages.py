@@ -3,7 +3,7 @@
 import enum
 from typing import Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
@@ -36,7 +36,7 @@ class ListFiles(Message):
 
 
 class Listing(Struct):
-    """`matches` has (index of the pattern, logical name). A request for `batch_size` files occupies all scanners.
+    """`matches` has (index of the pattern, logical name). `batch_size` files occupy all scanners of one server.
 
     `empty_directories` are those of `events.listing.list_files`. A pattern may have a wildcard above the storage root.
     `outside_matches` then has its index with each path that it matches elsewhere, or with the pattern if it is a URL.
@@ -146,19 +146,27 @@ class GetStoredIndex(Message):
     tree: str
 
 
-class ScanSite(Message):
-    """From the leader to a sub-master, which passes the work on to the file services of `roots`.
+class ScanBatch(Struct, frozen=True, array_like=True):
+    """An encoded `list[FileRequest]` for the site's server of `root` at `server_index`, or the next that answers."""
 
-    | step     | payload                              | response's payload     |
-    | probe    | none                                 | none                   |
-    | list     | as for `ListFiles`                   | `Listing` by root      |
-    | describe | as for `DescribeFiles`, but by root  | `Descriptions` by root |
+    root: str
+    server_index: int
+    files: Raw
+
+
+class ScanSite(Message):
+    """From the leader to a sub-master, which passes the work on to the file services of its site.
+
+    | step     | payload                                    | response's payload                          |
+    | probe    | none                                       | none                                        |
+    | list     | as for `ListFiles`                         | `Listing` by each of `roots`                |
+    | describe | every unfinished `ScanBatch`, by unique ID | `Descriptions` by ID, of at least one batch |
 
     `submaster_address` is the file service that scans URLs at a site without storage roots.
     """
 
     step: Literal["probe", "list", "describe"]
-    roots: list[str]
+    roots: list[str] = []
     depth: ScanDepth = ScanDepth.HEADER
     submaster_address: str = ""
     user: str = ""  # Whose share of the URL scanners it takes, and whose storage credential.

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from livehist import metrics
-from livehist.catalog.site_scan import handle_site_request
+from livehist.catalog.site_scan import SiteScanner
 from livehist.control.cluster_identity import IdentityFile
 from livehist.control.commands import Merge, Send
 from livehist.control.relay import (
@@ -81,6 +81,7 @@ class SubmasterServer:
         self._file_service = file_service
         self._artifacts = ArtifactCache(network, self._machine.uplink, ARTIFACT_CACHE_BYTES)
         self._tasks = TaskSet()
+        self._scanner = SiteScanner(network, self._tasks)
         self._sender = BatchSender(
             self._machine, network, batch_log, self._results, self._tasks, self._execute_commands
         )
@@ -144,7 +145,7 @@ class SubmasterServer:
                 servers = self._machine.list_servers_by_root()
                 if workers := self._machine.packetizer.children.values():
                     servers[EXTERNAL_ROOT] = [worker.report.address for worker in workers]
-                return await handle_site_request(request, self._network, servers)
+                return await self._scanner.handle_request(request, servers)
         return await self._file_service.handle_request(request)
 
     async def authenticate_user(self, token: str) -> str:

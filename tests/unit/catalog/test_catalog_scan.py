@@ -11,7 +11,7 @@ from livehist.catalog import catalog as catalog_module
 from livehist.catalog.catalog import Catalog
 from livehist.catalog.cluster_scan import SiteLocation
 from livehist.catalog.service import CatalogService
-from livehist.catalog.site_scan import handle_site_request
+from livehist.catalog.site_scan import SiteScanner
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
 from livehist.model.catalog_messages import (
     AwaitScan,
@@ -37,6 +37,7 @@ from livehist.model.message import Done
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata import request_log
 from livehist.storage.metadata.election import Election
+from livehist.tasks import TaskSet, get_time
 from livehist.transport.interface import Request, Response
 from tests.unit.storage_fakes import MemoryBlobStore, MemoryMetadataStore, run_with_virtual_clock
 
@@ -55,6 +56,8 @@ class SimulatedCluster:
         self.silent_addresses = set()
         self.max_count_by_root = {}  # Of one request. Its other files are postponed.
         self.described_counts = Counter()
+        self.slowdown_by_server = {}
+        self.scanners = defaultdict(lambda: SiteScanner(self, TaskSet()))  # By site.
         self.server_locks = defaultdict(asyncio.Lock)
         self.metadata, self.blob_store = MemoryMetadataStore({}), MemoryBlobStore()
 
@@ -97,7 +100,8 @@ class SimulatedCluster:
     async def answer_call(self, address, message, payload):
         content = b""
         if address in self.servers_by_site:
-            reply = await handle_site_request(Request(message, payload, None), self, self.servers_by_site[address])
+            request = Request(message, payload, None)
+            reply = await self.scanners[address].handle_request(request, self.servers_by_site[address])
             content = b"".join(reply.payload)
         elif isinstance(message, ListFiles):
             names = self.names_by_root[message.root] if decode(payload, list[str]) else []
@@ -106,7 +110,7 @@ class SimulatedCluster:
             requests, count = decode(payload, list[FileRequest]), self.max_count_by_root.get(message.root, 1000)
             files = [build_record(name) for name, *_ in requests[:count]]
             async with self.server_locks[address]:
-                await asyncio.sleep(len(files) * self.seconds_per_file)
+                await asyncio.sleep(len(files) * self.seconds_per_file * self.slowdown_by_server.get(address, 1))
             self.described_counts[address] += len(files)
             content = encode(Descriptions(files, postponed=[item[:2] for item in requests[count:]]))
         if address in self.silent_addresses:
@@ -124,6 +128,32 @@ async def test_node_local_roots_are_scanned_in_parallel():
     await asyncio.sleep(0.1)
     assert sum(lock.locked() for lock in cluster.server_locks.values()) == 600
     assert (await registration).file_count == cluster.described_counts.total() == 20_400
+
+
+@pytest.mark.parametrize("has_shared_root", [False, True])
+@run_with_virtual_clock
+async def test_slow_server_does_not_delay_the_others(has_shared_root):
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=200, server_count=1 + has_shared_root)
+    if not has_shared_root:
+        cluster.add_root("cern", "disk", file_count=32)
+    cluster.slowdown_by_server["eos:1" if has_shared_root else "disk:0"] = 100
+    await cluster.start_leader()
+    registration = asyncio.create_task(cluster.register_dataset())
+    await asyncio.sleep(210)
+    assert cluster.described_counts == {"eos:0": 168 if has_shared_root else 200}
+    assert (await registration).file_count == cluster.described_counts.total()
+
+
+@run_with_virtual_clock
+async def test_restarted_submaster_starts_the_unfinished_batches_again():
+    cluster = SimulatedCluster()
+    cluster.add_root("cern", "eos", file_count=100)
+    await cluster.start_leader()
+    started_at = get_time()
+    asyncio.get_running_loop().call_later(20, cluster.scanners.clear)
+    assert (await cluster.register_dataset()).file_count == 100
+    assert cluster.described_counts.total() == 116 and get_time() - started_at < 120
 
 
 @run_with_virtual_clock
