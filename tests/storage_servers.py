@@ -176,6 +176,20 @@ def start_xrootd_server(require_program, cluster_config=""):
 
 
 @contextlib.contextmanager
+def share_xrootd_key(key_path, monkeypatch, require_program):
+    """Give clients a key at `key_path`, and yield the configuration of a server that demands it."""
+    with tempfile.TemporaryDirectory() as server_directory:
+        server_key_path = Path(server_directory, "keytab")
+        subprocess.run([require_program("xrdsssadmin"), "add", server_key_path], input=b"y\n", check=True)
+        key_path.touch(0o600)
+        key_path.write_bytes(server_key_path.read_bytes())
+        if os.geteuid() == 0:
+            subprocess.run(["chown", "-R", "nobody", server_directory], check=True)
+        monkeypatch.setenv("XrdSecSSSKT", str(key_path))
+        yield f"xrootd.seclib libXrdSec.so\nsec.protocol sss -s {server_key_path}\n"
+
+
+@contextlib.contextmanager
 def start_xrootd_cluster(require_program):
     """Yield a redirector and its two data servers."""
     manager_port = reserve_port()

@@ -15,7 +15,7 @@ import pytest
 
 import livehist
 from tests.event_files import build_columns, write_ttree
-from tests.storage_servers import start_xrootd_server
+from tests.storage_servers import share_xrootd_key, start_xrootd_server
 
 COLUMNS = build_columns()
 
@@ -151,27 +151,19 @@ def test_query_survives_the_death_of_its_reader_processes(cluster, tmp_path):
 
 
 def test_authenticated_storage_is_read_without_exposing_its_key(tmp_path, monkeypatch, require_program):
-    with tempfile.TemporaryDirectory() as server_directory:
-        server_key_path, key_path = Path(server_directory, "keytab"), tmp_path / "keytab"
-        subprocess.run([require_program("xrdsssadmin"), "add", server_key_path], input=b"y\n", check=True)
-        key_path.touch(0o600)
-        key_path.write_bytes(server_key_path.read_bytes())
-        if os.geteuid() == 0:
-            subprocess.run(["chown", "-R", "nobody", server_directory], check=True)
-        config = f"xrootd.seclib libXrdSec.so\nsec.protocol sss -s {server_key_path}\n"
-        monkeypatch.setenv("XrdSecSSSKT", str(key_path))
-        with (
-            start_xrootd_server(require_program, config) as server,
-            livehist.LocalCluster({"a": server.url}, workers_per_site=1) as cluster,
-        ):
-            write_ttree(server.directory / "events.root", COLUMNS)
-            client, url = cluster.connect("user_b"), server.url + "events.root"
-            client.register_dataset("sample", "events.root")
+    with (
+        share_xrootd_key(tmp_path / "keytab", monkeypatch, require_program) as config,
+        start_xrootd_server(require_program, config) as server,
+        livehist.LocalCluster({"a": server.url}, workers_per_site=1) as cluster,
+    ):
+        write_ttree(server.directory / "events.root", COLUMNS)
+        client, url = cluster.connect("user_b"), server.url + "events.root"
+        client.register_dataset("sample", "events.root")
 
-            def read_events(events):
-                from XRootD.client import File
+        def read_events(events):
+            from XRootD.client import File
 
-                return {"event_count": len(events.Muon_pt.tolist()), "direct_open_count": int(File().open(url)[0].ok)}
+            return {"event_count": len(events.Muon_pt.tolist()), "direct_open_count": int(File().open(url)[0].ok)}
 
-            assert compute_outputs(client, read_events) == {"event_count": len(COLUMNS), "direct_open_count": 0}
-            assert list_readable_names(client, tmp_path, ["keytab"]) == []
+        assert compute_outputs(client, read_events) == {"event_count": len(COLUMNS), "direct_open_count": 0}
+        assert list_readable_names(client, tmp_path, ["keytab"]) == []

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from livehist.migrations.model import convert_pickled_plan
+from livehist.migrations.model.pickled_plans import convert_pickled_plan
 from livehist.model.entries import (
     encode_entries,
     list_ranges,

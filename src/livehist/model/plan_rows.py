@@ -11,6 +11,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from livehist.errors import InvalidRequestError
+from livehist.migrations.model.sampling import sample_chunks
 from livehist.model.entries import (
     MAX_ENTRY_COUNT,
     list_entries,
@@ -28,7 +29,6 @@ from livehist.model.sampling import (
     Integers,
     compute_positions,
     count_sampled_events,
-    sample_chunks,
     sample_events,
 )
 

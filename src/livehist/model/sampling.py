@@ -14,30 +14,9 @@ _GOLDEN_RATIO_STEP = np.uint64(0x9E3779B97F4A7C15)
 Integers = NDArray[np.int64]
 
 
-def _draw_fractions(texts: Iterable[str]) -> NDArray[np.float64]:
+def draw_fractions(texts: Iterable[str]) -> NDArray[np.float64]:
     """Return a number in [0, 1) for each text. Stored coverage depends on it, so numpy's generators are not used."""
     return np.array([xxhash.xxh32_intdigest(text.encode()) / 2**32 for text in texts])
-
-
-def sample_chunks(rows: Integers, fraction: float) -> Integers:
-    """Return parts of the chunks `rows` (file, start, stop) that have `fraction` of their events.
-
-    The chunks are divided into equal groups in sequential order, and one chunk of each group contributes a part.
-    This is the sample of stored queries up to plan version 2.
-    """
-    sizes = rows[:, 2] - rows[:, 1]
-    event_count = max(1, round(fraction * sizes.sum()))
-    group_count, selected = max(MIN_SAMPLE_CHUNK_COUNT, math.ceil(fraction * len(rows))), rows[:0, 0]
-    while sizes[selected].sum() < event_count:
-        limits = np.unique(np.arange(group_count + 1) * len(rows) // group_count)
-        selected = limits[:-1] + (np.diff(limits) * _draw_fractions(map(str, limits[1:].tolist()))).astype(np.int64)
-        group_count += 1 + group_count // 50
-    rows, sizes = rows[selected], sizes[selected]
-    part_sizes = np.diff(sizes.cumsum().astype(object) * event_count // int(sizes.sum()), prepend=0).astype(np.int64)
-    offsets = (sizes - part_sizes + 1) * _draw_fractions(f"offset {index}" for index in selected.tolist())
-    rows[:, 1] += offsets.astype(np.int64)
-    rows[:, 2] = rows[:, 1] + part_sizes
-    return rows[np.flatnonzero(part_sizes)]
 
 
 def sample_events(rows: Integers, fraction: float) -> Integers:
@@ -55,7 +34,7 @@ def sample_events(rows: Integers, fraction: float) -> Integers:
         for count in (event_count, total_count - event_count)
     )
     sizes = taken + skipped
-    offsets = (sizes * _draw_fractions(f"group {index}" for index in range(group_count))).astype(np.int64)
+    offsets = (sizes * draw_fractions(f"group {index}" for index in range(group_count))).astype(np.int64)
     wrapped, group_starts = np.maximum(offsets - skipped, 0), sizes.cumsum() - sizes
     limits = group_starts + np.array([np.zeros_like(wrapped), wrapped, offsets, offsets + taken - wrapped])
     # A limit that occurs twice belongs to an empty range, or to two adjacent ones.
