@@ -24,6 +24,13 @@ and optimizing again removes that path. The compiler now fails if any such refer
 ## A new client
 
 A newly installed client compiled every kernel at its first large view, in about 10 s of CPU on a busy machine. The four that
-read a view are now a group of their own (5.8 s), which a background process compiles from the first `connect` on. A thread would
-lose its work whenever a short script ends. Leaving out `add_rows` failed, since sparse segments need it. Daemons compile both
-groups in parallel, in 13 s of CPU.
+read a view became a group of their own (5.8 s), which a background process compiled from the first `connect` on. A first query still waited 4.3 s for it.
+
+| Option | Verdict |
+| --- | --- |
+| Object code in the wheel | Not built. The build would need numba, the wheel would be per platform, and an editable installation would still compile. |
+| Object code from the leader | Not built. A client would run machine code from the network, and may have another CPU. |
+| **The same three operations in numpy, until the cache has the kernels** | Built. Decoding 22 MB into a `Hist` takes 0.08 s of CPU instead of 0.04 to 0.06 s. |
+
+The compiler now starts at the first view that needs a kernel, so a client with small results never runs it. Daemons and executors still wait for their kernels.
+With the numpy versions forced on, all tests of `outputs` pass except three that assert a float32 term or a heap size.

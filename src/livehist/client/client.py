@@ -55,7 +55,7 @@ from livehist.model.plans import PlanKey
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.model.time_breakdown import GetWorkerUsage, MachineUsage, WorkerUsageReply
 from livehist.model.view import EventRange, iter_event_ranges
-from livehist.outputs.kernels.object_code import KernelGroup, compile_in_background
+from livehist.outputs.kernels.object_code import defer_compilation
 from livehist.transport.interface import Response
 
 DEFAULT_RECONNECT_TIMEOUT = 300.0
@@ -125,7 +125,7 @@ class Client:
         except BaseException:
             self.close()
             raise
-        compile_in_background(KernelGroup.READING)
+        defer_compilation()
 
     def register_dataset(
         self,

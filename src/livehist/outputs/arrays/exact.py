@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from livehist.outputs.kernels.arithmetic import two_sum
 from livehist.outputs.kernels.calls import (
     ABSENT_TERM,
     Floats,
@@ -17,7 +18,6 @@ from livehist.outputs.kernels.calls import (
     Rows,
     add_rows,
     find_filled_rows,
-    two_sum,
 )
 
 ZERO_OFFSET: Offsets = np.zeros(1, np.int64)

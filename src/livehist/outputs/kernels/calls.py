@@ -15,7 +15,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.model.codec import Buffer
-from livehist.outputs.kernels.object_code import KernelGroup, create_engine
+from livehist.outputs.kernels import uncompiled
+from livehist.outputs.kernels.arithmetic import RAW_PAIR_BYTES
+from livehist.outputs.kernels.object_code import KernelGroup, create_engine, is_compilation_pending
 
 Floats = NDArray[np.float64]
 LowTerm = NDArray[Any]  # float64 or float32
@@ -26,7 +28,6 @@ ABSENT_TERM: Floats = np.empty(0)
 CONTIGUOUS: Offsets = np.empty(0, np.int64)
 TILE_LENGTH = 128
 MAX_RESIDUAL_COUNT = 2048
-RAW_PAIR_BYTES = 16
 UFUNC_NAMES = ("sinh", "cosh", "arcsinh", "arctan", "arctan2")
 # "n" is an integer; the others are the numpy type codes of arrays. Every kernel returns an integer.
 PARAMETER_TYPES = {
@@ -62,13 +63,6 @@ class _Kernel(NamedTuple):
     engine: Any  # Owns the code.
     with_gil: Any
     without_gil: Any
-
-
-def two_sum(left: Any, right: Any) -> Any:
-    """Return the rounded sum and its exact rounding error (Knuth), for scalars in a kernel or for numpy arrays."""
-    total = left + right
-    rounded_right = total - left
-    return total, (left - (total - rounded_right)) + (right - rounded_right)
 
 
 def get_kernel_group(name: str) -> KernelGroup:
@@ -133,6 +127,9 @@ def add_rows(
     Returns `low`, or its float64 replacement if float32 is not exact; and what two terms cannot hold, in the shape
     (2, row count, row length), or None if that is zero throughout.
     """
+    if is_compilation_pending():
+        sources = rows.offsets[:, None] + (rows.columns if len(rows.columns) else np.arange(rows.length))
+        return uncompiled.add_rows(high, low, targets, [first[sources], *([second[sources]] if len(second) else [])])
     kernel = _select_kernel("add_rows", rows, _MAX_BRIEF_ADDITION_LENGTH)
     arrays = map(_get_pointer, (targets, first, second))
     arguments = (*arrays, _get_item_size(second), *_get_row_arguments(rows), _get_pointer(np.empty(TILE_LENGTH)))
@@ -175,6 +172,8 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = n
     A low term is float64 if `low_dtype` is not exact. Raises `ValueError`, without reading out of bounds, if tags and
     data disagree.
     """
+    if is_compilation_pending():
+        return list(itertools.starmap(uncompiled.unpack_pair, packed))
     words = np.empty(2 * TILE_LENGTH, np.int64)
     calls, terms = [], []
     for tags, data, term_count in packed:
@@ -195,6 +194,8 @@ def unpack_pairs(packed: Sequence[tuple[Bytes, Bytes, int]], low_dtype: type = n
 
 def measure_packed_sizes(tags_by_pair: Sequence[Bytes]) -> list[int]:
     """Return the size of the data, padding included, that each array of tags describes."""
+    if is_compilation_pending():
+        return list(map(uncompiled.measure_packed_size, tags_by_pair))
     return _run_batch(load_kernel("measure_packed_size").without_gil, [(tags, len(tags)) for tags in tags_by_pair])
 
 

@@ -7,7 +7,6 @@ a client that gets only small outputs does not need it.
 
 import fcntl
 import functools
-import glob
 import hashlib
 import os
 import subprocess
@@ -19,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import llvmlite
+from cachetools.func import ttl_cache
 
 from livehist.environment.profile import build_profile_environment
 from livehist.errors import LivehistError
@@ -27,6 +27,7 @@ from livehist.system.access_rules import get_user_cache_directory
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _SOURCE_NAMES = (
     "kernels/source.py",
+    "kernels/arithmetic.py",
     "kernels/intrinsics.py",
     "kernels/calls.py",
     "kernels/object_code.py",
@@ -35,6 +36,9 @@ _SOURCE_NAMES = (
 )
 _CPU_VARIABLE = "LIVEHIST_KERNEL_CPU"  # Set only in the compiler of portable code.
 _DIGEST_SIZE = hashlib.sha256().digest_size
+_CACHE_CHECK_SECONDS = 0.5
+
+_is_compilation_deferred = False
 
 
 class KernelGroup(StrEnum):
@@ -120,27 +124,52 @@ def compile_portable_code(group: KernelGroup) -> None:
     get_object_code(group, _list_cache_paths(group, cpu_name), variables)
 
 
+def _list_host_cache_paths(group: KernelGroup) -> list[Path]:
+    return _list_cache_paths(group, _compute_key(_get_cpu_options()))
+
+
+def _find_cached_code(group: KernelGroup) -> bytes | None:
+    paths = [*_list_host_cache_paths(group), *_list_cache_paths(group, _get_portable_cpu())]
+    return next(filter(None, map(_read_cached_code, paths)), None)
+
+
 @functools.cache
 def create_engine(group: KernelGroup) -> Any:
     """Return an LLVM execution engine that holds the kernels. Their addresses are valid for as long as it exists."""
     import llvmlite.binding as llvm
 
-    paths = _list_cache_paths(group, _compute_key(_get_cpu_options()))
-    cached_codes = map(_read_cached_code, [*paths, *_list_cache_paths(group, _get_portable_cpu())])
-    code = next(filter(None, cached_codes), None) or get_object_code(group, paths)
+    code = _find_cached_code(group) or get_object_code(group, _list_host_cache_paths(group))
     engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), create_target_machine())
     engine.add_object_file(llvm.ObjectFileRef.from_data(code))
     engine.finalize_object()
     return engine
 
 
+def defer_compilation() -> None:
+    """From now on, this process reads views with `uncompiled` instead of waiting for the compiler."""
+    global _is_compilation_deferred
+    _is_compilation_deferred = True
+
+
+def is_compilation_pending() -> bool:
+    """Return whether compilation is deferred, and `KernelGroup.READING` is not cached. If so, start its compiler."""
+    return _is_compilation_deferred and _check_deferred_compilation()
+
+
+@ttl_cache(1, _CACHE_CHECK_SECONDS)
+def _check_deferred_compilation() -> bool:
+    global _is_compilation_deferred
+    if _is_compilation_deferred := _find_cached_code(KernelGroup.READING) is None:
+        _start_compiler()
+    return _is_compilation_deferred
+
+
 @functools.cache
-def compile_in_background(group: KernelGroup) -> None:
-    """Unless `group` has a cache file for any CPU, create it in a process that may outlive this one."""
-    if not any(glob.glob(path.name, root_dir=path.parent) for path in _list_cache_paths(group, cpu_key="*")):
-        command = [sys.executable, "-P", "-m", __name__, group]
-        streams = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
-        threading.Thread(target=subprocess.run, args=[command], kwargs=streams, daemon=True).start()
+def _start_compiler() -> None:
+    """Fill the cache from a process that may outlive this one."""
+    command = [sys.executable, "-P", "-m", __name__, KernelGroup.READING]
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
+    threading.Thread(target=subprocess.run, args=[command], kwargs=streams, daemon=True).start()
 
 
 if __name__ == "__main__":

@@ -20,22 +20,20 @@ from numba.extending import intrinsic, register_jitable
 
 from livehist.outputs.fast_numpy import kernel_source as ufunc_kernels
 from livehist.outputs.fills import kernel_source as fill_kernels
-from livehist.outputs.kernels.calls import (
-    MAX_BATCHED_PARAMETERS,
-    PARAMETER_TYPES,
+from livehist.outputs.kernels.arithmetic import (
+    FIRST_EXPONENT_BYTE,
+    FRACTION_EXPONENT,
     RAW_PAIR_BYTES,
-    TILE_LENGTH,
-    get_kernel_group,
+    RAW_TAG,
+    get_layout,
     two_sum,
 )
+from livehist.outputs.kernels.calls import MAX_BATCHED_PARAMETERS, PARAMETER_TYPES, TILE_LENGTH, get_kernel_group
 from livehist.outputs.kernels.intrinsics import cast_bits, load_word, store_word, view_as_float32
 from livehist.outputs.kernels.object_code import KernelGroup, create_target_machine
 
-_RAW_TAG = 15
-_FIRST_EXPONENT_BYTE = 0x3C  # A tag's three exponent bits cover magnitudes from 2**-62 to 2**65.
-_FRACTION_EXPONENT = 52 + 55  # The unit of a packed low term is 2**-55 ulp of the high term.
-
 register_jitable(two_sum)
+register_jitable(get_layout)
 
 
 @intrinsic
@@ -184,12 +182,12 @@ def _pack_pair(high: Any, low: Any) -> Any:
 
     The data are the lower 7 bytes of the rounded sum, then its error as a 7-byte fixed-point fraction, without
     trailing zero bytes. A tag has the sign, 3 bits for the top exponent byte, and 4 bits for the data length.
-    A pair that does not fit this form is copied as it is, under `_RAW_TAG`.
+    A pair that does not fit this form is copied as it is, under `RAW_TAG`.
     """
     total, error = two_sum(high, low)
     bits = cast_bits(total)
-    exponent_code = (((bits >> 56) & 0x7F) - _FIRST_EXPONENT_BYTE) * (total != 0.0)
-    scale = cast_bits(((2 * 1023 + _FRACTION_EXPONENT - (bits >> 52)) & 0x7FF) << 52)
+    exponent_code = (((bits >> 56) & 0x7F) - FIRST_EXPONENT_BYTE) * (total != 0.0)
+    scale = cast_bits(((2 * 1023 + FRACTION_EXPONENT - (bits >> 52)) & 0x7FF) << 52)
     is_in_range = exponent_code & ~7 == 0
     scaled_error = error * scale if is_in_range else 0.0
     fraction: Any = np.int64(scaled_error)
@@ -198,26 +196,19 @@ def _pack_pair(high: Any, low: Any) -> Any:
     fits = is_in_range & (fraction == scaled_error)
     tag = (bits >> 56) & 0x80 | exponent_code << 4 | (high_length + low_length)
     high_word, low_word = bits >> (56 - 8 * high_length), fraction >> (56 - 8 * low_length)
-    return tag if fits else _RAW_TAG, high_word if fits else cast_bits(high), low_word if fits else cast_bits(low)
+    return tag if fits else RAW_TAG, high_word if fits else cast_bits(high), low_word if fits else cast_bits(low)
 
 
 @register_jitable
 def _unpack_pair(tag: Any, high_word: Any, low_word: Any) -> Any:
     length = tag & 15
     high_length = min(length, 7)
-    top_byte = (tag & 0x80 | ((tag >> 4) & 7) + _FIRST_EXPONENT_BYTE) & (-length >> 63)
+    top_byte = (tag & 0x80 | ((tag >> 4) & 7) + FIRST_EXPONENT_BYTE) & (-length >> 63)
     bits = top_byte << 56 | (high_word << (56 - 8 * high_length)) & ((1 << 56) - 1)
     fraction = low_word << (56 - 8 * min(length - high_length, 7)) << 8 >> 8
-    low = fraction * cast_bits((((bits >> 52) - _FRACTION_EXPONENT) & 0x7FF) << 52)
-    is_raw = length == _RAW_TAG
+    low = fraction * cast_bits((((bits >> 52) - FRACTION_EXPONENT) & 0x7FF) << 52)
+    is_raw = length == RAW_TAG
     return cast_bits(high_word if is_raw else bits), cast_bits(low_word) if is_raw else low
-
-
-@register_jitable
-def _get_layout(tag: Any) -> Any:
-    """Return the offset of the second word within the data of a pair, and the length of those data."""
-    is_raw = tag & 15 == _RAW_TAG
-    return 7 + is_raw, (tag & 15) + is_raw
 
 
 @register_jitable
@@ -240,7 +231,7 @@ def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, d
         else:
             _pack_tile(high, low, low_item_size > 0, start, length, tags, words)
         for index in range(length):
-            low_offset, size = _get_layout(np.int64(tags[start + index]))
+            low_offset, size = get_layout(np.int64(tags[start + index]))
             store_word(data, position, words[index])
             store_word(data, position + low_offset, words[TILE_LENGTH + index])
             position += size
@@ -253,7 +244,7 @@ def pack_pairs(high: Any, low: Any, low_item_size: int, count: int, tags: Any, d
 def measure_packed_size(tags: Any, count: int) -> int:
     size = RAW_PAIR_BYTES
     for index in range(count):
-        size += _get_layout(np.int64(tags[index]))[1]
+        size += get_layout(np.int64(tags[index]))[1]
     return size
 
 
@@ -280,7 +271,7 @@ def unpack_pairs(
         for index in range(length):
             if position > limit:
                 return -1
-            low_offset, size = _get_layout(np.int64(tags[start + index]))
+            low_offset, size = get_layout(np.int64(tags[start + index]))
             words[index] = load_word(data, position)
             words[TILE_LENGTH + index] = load_word(data, position + low_offset)
             position += size
