@@ -222,7 +222,8 @@ class Checker:
             raise Violation("P2", f"{subject} saves chunks {format_value(unlogged)}, which no sub-master has fsynced")
         if state.info.usage.chunk_count > history.chunk_start_count:
             raise Violation("invariant", f"{subject} counts more chunks than were run, so a notice was applied twice")
-        partials = decode_partials([self._blob_contents[name] for name in state.blobs])
+        self._world.counts["total stored in its state record"] += bool(state.inline_total)
+        partials = decode_partials([*filter(None, [state.inline_total]), *map(self._blob_contents.get, state.blobs)])
         if sorted(index for partial in partials for index in partial.coverage) != list(state.coverage):
             raise Violation("P1", f"the blobs of {subject} do not partition its coverage")
         ranges = sorted(history.query.plan.list_ranges(state.coverage))

@@ -12,6 +12,7 @@ from tests.simulation.memory import EXECUTOR_LIMITS
 from tests.simulation.world import Host
 
 MEMORY_SEED_PERIOD = 4  # In one seed of this many, chunks need memory.
+INLINE_SEED_PERIOD = 3  # In one seed of this many, small live totals are stored in their state records.
 MAX_FAULT_RATES = {
     "message loss": 0.4,
     "message duplication": 0.3,
@@ -157,6 +158,8 @@ class Scenario:
             self._assign_memory()
         if random.random() < 0.5:
             self.limits |= MAJORITY_LIMITS
+        if seed % INLINE_SEED_PERIOD:
+            self.limits["livehist.master.queries.stored_query.MAX_INLINE_TOTAL_BYTES"] = 0
         self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
 
     def _assign_memory(self):

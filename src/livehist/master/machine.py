@@ -173,6 +173,13 @@ class MasterMachine(Parent[ClusterJob]):
         self.flush_schedules[job_id].record_batch(sender, self._ticked_at)
         return True
 
+    def start_epoch(self, job_id: str, now: float) -> None:
+        """Order every site to flush the job's outputs with its next directive."""
+        if schedule := self.flush_schedules.get(job_id):
+            schedule.start_epoch(now)
+            schedule.update_orders(now)
+            self._send_flush_orders(job_id)
+
     def select_flush_schedules(self, now: float) -> dict[str, FlushSchedule]:
         """Return those that may have to order a flush now, by job ID."""
         return {key: self.flush_schedules[key] for key, job in self.jobs.items() if not job.awaits_turn_end(now)}

@@ -18,7 +18,7 @@ from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
 from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, SiteBatch
 from livehist.master.queries.commit_queue import CommitQueue
 from livehist.master.queries.status import replaces_request
-from livehist.master.queries.stored_query import StoredQuery
+from livehist.master.queries.stored_query import StatusChange, StoredQuery
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.interface import PartialLostError
 from livehist.merging.store import abandon_partial
@@ -266,14 +266,14 @@ class Committer:
 
     async def _flush_finished_chunks(self) -> None:
         """Stop granting chunks, and wait for one epoch, so that a stopped query keeps what its workers have done."""
-        schedule, ledger = self._machine.flush_schedules.get(self.job.spec.id), self.job.ledger
-        if schedule is None or self.is_suspended:
+        ledger = self.job.ledger
+        if self.job.spec.id not in self._machine.jobs or self.is_suspended:
             return
         self.job.is_ending = True
         await self._wait_while_stopping(lambda: self.job.has_plan and self._machine.has_all_reports, MAX_ATTACH_SECONDS)
         if self.job.has_plan:
             finished = ledger.compute_undelivered()
-            schedule.start_epoch(get_time())
+            self._machine.start_epoch(self.job.spec.id, get_time())
             timeout = MAX_STOP_SECONDS
             if (byte_count := self.job.estimator.partial_bytes) >= SMALL_PARTIAL_BYTES:
                 timeout = STOP_TRANSFER_COUNT * compute_transfer_timeout(byte_count)
@@ -332,7 +332,7 @@ class Committer:
         try:
             draft = await run_with_background(self._build_draft(self._builder, batches, True), wait_for_verdicts())
             self._check_disk_share(self.query.user, draft.content.estimate_bytes())
-            await self.query.commit_draft(draft, self.job.plan.all_chunks, wait_for_verdicts)
+            await self.query.commit_draft(draft, self.job.plan.all_chunks, StatusChange(), wait_for_verdicts)
         except (PartialLostError, DiskFullError, OutputError, ProtocolError) as error:
             self.query.record_event(f"the last batches are saved after their arrival: {error}")
             if draft is not None:
@@ -380,7 +380,7 @@ class Committer:
             saved_from = get_time()
             try:
                 self._check_disk_share(self.query.user, draft.content.estimate_bytes())
-                await self.query.commit_draft(draft, self.job.plan.all_chunks)
+                await self.query.commit_draft(draft, self.job.plan.all_chunks, self._select_status_change())
                 self._save_seconds = get_time() - saved_from
                 return
             except DiskFullError as error:
@@ -392,6 +392,14 @@ class Committer:
                     raise
             self._queue.release(self._wakeup)
             await asyncio.sleep(LOAD_RETRY_SECONDS)
+
+    def _select_status_change(self) -> StatusChange:
+        """A stop shares the commit of the job's last batches."""
+        command = self._end_command
+        is_last = self.job.spec.id not in self._machine.jobs and not self._builder.batches
+        if is_last and command is not None and command.status is Status.STOPPED:
+            return StatusChange(command.status, command.error, self._end_commit)
+        return StatusChange()
 
     async def _commit_end(self, command: EndQuery) -> None:
         # A late batch may have saved some of the missing chunks, or subchunks of them, since the decision.

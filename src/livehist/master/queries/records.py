@@ -13,7 +13,7 @@ from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
 from livehist.model.time_breakdown import TimeBreakdown
 
-RECORD_FORMAT_VERSION = 4
+RECORD_FORMAT_VERSION = 5
 VOLUME_FORMAT_VERSION = 5
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
@@ -23,7 +23,7 @@ QUERY_ID_LENGTH = 16
 
 
 def check_record_version(subject: str, version: int) -> None:
-    if version not in (1, 2, 3):  # Later versions only add fields that have defaults.
+    if version not in (1, 2, 3, 4):  # Later versions only add fields that have defaults.
         check_format_version(subject, version, RECORD_FORMAT_VERSION)
 
 
@@ -52,7 +52,7 @@ class QueryDefinition(Struct, frozen=True):
 
 
 class QueryState(Struct, frozen=True):
-    """Replaced by every commit. The partials in `blobs` are disjoint, and together cover `coverage`.
+    """Replaced by every commit. The partials in `inline_total` and `blobs` are disjoint, and cover `coverage`.
 
     `info.datasets` is stored empty, since the definition has it.
     """
@@ -67,6 +67,7 @@ class QueryState(Struct, frozen=True):
     timeline: list[tuple[float, str]] = []
     breakdown: TimeBreakdown | None = None  # Of the last attempt that has ended and had workers.
     diagnostics: Diagnostics = field(default_factory=Diagnostics)
+    inline_total: bytes = b""  # An encoded partial that takes the place of a first blob.
 
 
 class EncodedQuery(Struct, frozen=True, array_like=True):

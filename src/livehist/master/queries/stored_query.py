@@ -50,6 +50,7 @@ MAX_LOG_RECORDS = 1000
 MAX_STORED_LOG_CHARACTERS = 16 * 1024
 PUBLICATION_POLL_SECONDS = 0.05
 MAX_CONCURRENT_PARTS = 5  # Of one commit's blobs. One of the blob store's permits remains for other queries.
+MAX_INLINE_TOTAL_BYTES = 16 << 10  # A new leader reads those of all running queries before it answers.
 WATCH_SECONDS = 15.0  # A query counts as watched for this long after a request for its progress.
 
 
@@ -69,6 +70,14 @@ class PendingView(NamedTuple):
     total: Total
     status: Status
     header: asyncio.Future[Message]
+
+
+class StatusChange(NamedTuple):
+    """`commit` is that of the client's request."""
+
+    status: Status = Status.RUNNING
+    error: str | None = None
+    commit: Commit | None = None
 
 
 class StoredQuery:
@@ -128,7 +137,8 @@ class StoredQuery:
     @functools.cached_property
     def blob_byte_count(self) -> int:
         """The size of its outputs, its unregistered file lists, and the code that no earlier query had stored."""
-        return sum_blob_bytes(name for name in self.list_blobs() if name.startswith((self.id, FILE_LIST_OWNER)))
+        names = (name for name in self.list_blobs() if name.startswith((self.id, FILE_LIST_OWNER)))
+        return sum_blob_bytes(names) + len(self.state.inline_total)
 
     @property
     def stored_byte_count(self) -> int:
@@ -192,7 +202,7 @@ class StoredQuery:
 
     async def load_total(self) -> Total:
         if self.total is None or not self.has_total:
-            handle = await load_partial(self.results, self._blobs, self.id, self.state.blobs, self.state.coverage)
+            handle = await load_partial(self.results, self._blobs, self.state)
             self.total = await Total.from_handle(
                 self.results, self.id, handle, self.state.info.options.has_dataset_totals
             )
@@ -301,32 +311,42 @@ class StoredQuery:
         return await map_bounded(store_part, range(content.parts.count), MAX_CONCURRENT_PARTS)
 
     async def commit_draft(
-        self, draft: CommitDraft, all_chunks: BitMap, *conditions: Callable[[], Coroutine[Any, Any, None]]
+        self,
+        draft: CommitDraft,
+        all_chunks: BitMap,
+        change: StatusChange,
+        *conditions: Callable[[], Coroutine[Any, Any, None]],
     ) -> None:
-        """Nothing is committed before all `conditions` have returned. The first exception ends the attempt."""
+        """Apply `change` too, unless `draft` has `all_chunks` or derived files.
+
+        Nothing is committed before all `conditions` have returned. The first exception ends the attempt.
+        """
         total, event_count_by_site, self.heap_bytes = draft.total, draft.event_count_by_site, draft.total.heap_bytes
         info = self.state.info
         event_count = info.event_count + sum(event_count_by_site.values())
         added = {site: info.event_count_by_site.get(site, 0) + count for site, count in event_count_by_site.items()}
-        # Derived files are published first, and another commit then completes the query.
-        status = Status.COMPLETE if total.coverage == all_chunks and not total.derived else Status.RUNNING
-        with self._announce_view(total, status), contextlib.ExitStack() as resources:
-            storing = self.store_parts(draft.content, resources, is_temporary=status is Status.RUNNING)
-            steps: list[Coroutine[Any, Any, Any]] = [
-                wait_until_complete(total.handle),
-                *(wait() for wait in conditions),
-            ]
-            blobs, *_ = await run_all([storing, *steps])
+        if total.derived or total.coverage == all_chunks:  # Another commit ends a query that has derived files.
+            change = StatusChange(Status.RUNNING if total.derived else Status.COMPLETE)
+        with self._announce_view(total, change.status), contextlib.ExitStack() as resources:
+            if not conditions and change.status is not Status.COMPLETE and _fits_state_record(draft):
+                state = replace(self.state, inline_total=b"".join((await draft.content.read_part(0)).content), blobs=[])
+            else:
+                storing = self.store_parts(draft.content, resources, is_temporary=change.status is Status.RUNNING)
+                steps: list[Coroutine[Any, Any, Any]] = [
+                    wait_until_complete(total.handle),
+                    *(wait() for wait in conditions),
+                ]
+                blobs, *_ = await run_all([storing, *steps])
+                previous = replace(self.state, inline_total=b"", blobs=[]) if draft.is_checkpoint else self.state
+                state = replace(previous, blobs=previous.blobs + blobs)
             while get_time() < self.next_commit_at:
                 await asyncio.sleep(PUBLICATION_POLL_SECONDS)
             await self._commit_state(
-                replace(
-                    self.state,
-                    coverage=total.coverage,
-                    blobs=blobs if draft.is_checkpoint else self.state.blobs + blobs,
-                ),
+                replace(state, coverage=total.coverage),
                 total,
-                status=status,
+                change.commit,
+                status=change.status,
+                error=change.error,
                 event_count=event_count,
                 derived_byte_count=sum(file.size for file in list_part_files(total.derived)),
                 event_count_by_site=info.event_count_by_site | added,
@@ -393,3 +413,9 @@ class StoredQuery:
         lengths = itertools.accumulate(len(record.text) for record in reversed(self.logs))
         count = sum(length <= MAX_STORED_LOG_CHARACTERS for length in lengths)
         return list(self.logs)[len(self.logs) - count :]
+
+
+def _fits_state_record(draft: CommitDraft) -> bool:
+    """Such a total needs no file, call or round trip of its own, only a part of a shared transaction."""
+    is_whole = draft.is_checkpoint and draft.content.parts.count == 1 and draft.total.byte_count <= SMALL_BLOB_BYTES
+    return is_whole and draft.content.estimate_bytes() <= MAX_INLINE_TOTAL_BYTES

@@ -7,6 +7,7 @@ from typing import Self
 from pyroaring import BitMap
 
 from livehist.errors import ProtocolError
+from livehist.master.queries.records import QueryState
 from livehist.merging.handles import PartialHandle
 from livehist.merging.store import ResultStore
 from livehist.model.codec import Buffer
@@ -55,21 +56,20 @@ class Total:
         return self.handle.byte_count
 
 
-async def load_partial(
-    results: ResultStore, blobs: ReplicatedBlobStore, query_id: str, names: list[str], expected_coverage: BitMap
-) -> PartialHandle:
-    """Return the sum of the blobs `names`, each of which begins a partial or continues that of its predecessor."""
+async def load_partial(results: ResultStore, blobs: ReplicatedBlobStore, state: QueryState) -> PartialHandle:
+    """Return the sum of the outputs of `state`. Each blob begins a partial or continues that of its predecessor."""
+    query_id, names = state.info.id, state.blobs
     contents = await blobs.get_small_blobs(names)
     large_names = [name for name in names if name not in contents]
     contents |= zip(large_names, await map_bounded(blobs.get, large_names, MAX_CONCURRENT_READS), strict=True)
-    handle: PartialHandle = Partial()
+    handle = await results.decode(query_id, [state.inline_total]) if state.inline_total else Partial()
     parts: list[Buffer] = []
     for name, next_name in itertools.zip_longest(names, names[1:]):
         parts.append(contents.pop(name))
         if next_name is None or not is_segment_group(contents[next_name]):
             partial, parts = await results.decode(query_id, parts, sum_blob_bytes(names)), []
             handle = await results.merge(query_id, [handle, partial]) if handle.coverage else partial
-    if handle.coverage != expected_coverage:
+    if handle.coverage != state.coverage:
         raise ProtocolError(f"the blobs of query {query_id} do not match its committed coverage")
     return handle
 
