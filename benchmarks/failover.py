@@ -12,7 +12,9 @@ import functools
 import itertools
 import math
 import multiprocessing
+import os
 import re
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -56,9 +58,17 @@ def cut_site(cluster, node):
     cluster.heal_network()
 
 
+@contextlib.contextmanager
+def pause_daemon(cluster, node):
+    os.kill(node.pid, signal.SIGSTOP)
+    yield
+    os.kill(node.pid, signal.SIGCONT)
+
+
 FAULTS = {
     "kill": lambda cluster, node: kill_nodes(cluster, [node]),
     "pause": lambda cluster, node: pause_node(node),
+    "hang": pause_daemon,
     "empty": empty_disk,
     "cut": cut_site,
 }

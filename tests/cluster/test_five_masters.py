@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import time
 
@@ -83,6 +84,21 @@ def test_query_continues_through_the_faults_that_stall_three_masters(tmp_path):
             cluster.restart_node(node.name)
         (tmp_path / "released").touch()
         check_result(query)
+
+
+def test_status_shows_the_masters_that_are_down(tmp_path):
+    def list_states():
+        return sorted(master.state for master in client.get_cluster_status().masters)
+
+    with livehist.LocalCluster({"cern": tmp_path / "data" / "cern"}, 1, master_count=5) as cluster:
+        _, *followers = list_masters(cluster.nodes, client := cluster.connect())
+        wait_until(lambda: list_states() == ["follower"] * 4 + ["leader"])
+        for node in followers[:2]:
+            cluster.kill_node(node.name)
+        wait_until(lambda: list_states() == ["follower", "follower", "leader", "unreachable", "unreachable"])
+        output = run_command(f"cluster status --url {cluster.url} --token {cluster.token}")
+    assert re.search(rf"{followers[0].name} +{followers[0].address} +unreachable", output)
+    assert "Masters without a vote: 2 of 5; further failures tolerated: 0" in output
 
 
 def test_rolling_restart_grows_three_masters_to_five_while_a_query_runs(tmp_path):

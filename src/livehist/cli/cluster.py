@@ -18,7 +18,7 @@ from livehist.errors import InvalidRequestError
 
 if TYPE_CHECKING:
     from livehist.deploy.hosting import ClusterRecord
-    from livehist.model.client_messages import ClusterStatus
+    from livehist.model.client_messages import ClusterStatus, MasterStatus
 
 DEFAULT_STATE_DIRECTORY = Path("livehist-state")
 STATUS_TIMEOUT_SECONDS = 10.0
@@ -169,7 +169,7 @@ def show_status(
     token: str | None = None,
     ca_file: str | None = None,
 ) -> None:
-    """Show the leader, sites and workers, and the processes of a cluster on this machine."""
+    """Show the masters, sites and workers, and the processes of a cluster on this machine."""
     from livehist.client.client import connect
     from livehist.client.settings import read_settings
     from livehist.deploy.hosting import read_cluster_record
@@ -245,8 +245,18 @@ def _print_nodes(record: "ClusterRecord") -> None:
     print_table(["Node", "Site", "Address", ">Process"], rows)
 
 
+def _print_masters(masters: list["MasterStatus"]) -> None:
+    rows = [(master.name or "-", master.address, master.state, master.missing_blob_count) for master in masters]
+    print_table(["Master", "Address", "State", ">Missing blobs"], rows)
+    if down_count := sum(master.state in ("unreachable", "cannot vote") for master in masters):
+        spare_count = max(0, (len(masters) - 1) // 2 - down_count)
+        print_line(f"Masters without a vote: {down_count} of {len(masters)}; further failures tolerated: {spare_count}")
+
+
 def _print_status(status: "ClusterStatus") -> None:
     print_line(f"Leader {status.leader}, term {status.term}; {len(status.queries)} queries running or queued")
+    if len(status.masters) > 1:
+        _print_masters(status.masters)
     rows = [
         (
             site.name,

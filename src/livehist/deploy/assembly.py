@@ -89,9 +89,8 @@ async def _assemble_master(
 ) -> Assembly:
     directory = Path(config.state_directory)
     await check_ballast(directory / "ballast")  # SQLite needs space to open its log.
-    opened_store = await open_metadata_store(config, network, resources)
-    metadata, services, run_renewals, can_vote, has_own_quorum, is_rejoining, is_host_silent = opened_store
-    blobs = DirectoryBlobStore(directory / "blobs", has_own_quorum)
+    metadata = await open_metadata_store(config, network, resources)
+    blobs = DirectoryBlobStore(directory / "blobs", metadata.has_own_quorum)
     settings = LeaderSettings(
         name=config.name,
         address=config.address,
@@ -109,15 +108,17 @@ async def _assemble_master(
     server = MasterServer(
         settings,
         network,
-        metadata,
+        metadata.store,
         blobs,
-        run_renewals,
-        can_vote,
+        metadata.run_renewals,
+        metadata.can_vote,
         watchdog.is_hung,
-        is_rejoining,
+        metadata.is_rejoining,
         results,
-        is_host_silent,
+        metadata.is_host_silent,
+        metadata.run_hang_detector,
     )
+    services = metadata.services
     if len(config.master_addresses) > 1:  # Only then can another master lead.
         services += blobs.scrub_blobs, watchdog.run
     return Assembly(server, [*services, server.run, lambda: maintain_ballast(directory / "ballast")])

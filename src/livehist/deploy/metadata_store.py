@@ -16,7 +16,7 @@ from livehist.deploy.config import EtcdConfig, ExternalEtcdConfig, MasterConfig
 from livehist.errors import InvalidRequestError
 from livehist.model.node_messages import GetMasterState
 from livehist.storage.interface import MetadataStore
-from livehist.storage.metadata.election import RenewalRunner, SendRenewals
+from livehist.storage.metadata.election import HangDetector, RenewalRunner, SendRenewals
 from livehist.storage.metadata.sqlite import SqliteStore
 from livehist.tasks import run_in_own_loop
 from livehist.transport.interface import Network
@@ -40,6 +40,7 @@ class OpenedStore(NamedTuple):
     has_own_quorum: Callable[[], Awaitable[bool]] | None = None
     is_rejoining: Callable[[], bool] = bool
     is_host_silent: Callable[[str], bool] = lambda _: False
+    run_hang_detector: HangDetector | None = None
 
 
 async def open_metadata_store(config: MasterConfig, network: Network, resources: AsyncExitStack) -> OpenedStore:
@@ -58,6 +59,7 @@ async def open_metadata_store(config: MasterConfig, network: Network, resources:
             member.has_own_quorum,
             member.is_rejoining,
             member.is_peer_silent,
+            member.create_hang_detector(),
         )
     if config.external_etcd:
         create_store = functools.partial(_create_external_store, config.external_etcd, path)

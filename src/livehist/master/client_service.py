@@ -18,6 +18,7 @@ from livehist.master.derived.downloads import DownloadService
 from livehist.master.drains import Drains
 from livehist.master.listings import page_datasets, page_queries, take_page
 from livehist.master.machine import MasterMachine
+from livehist.master.master_monitor import MasterMonitor
 from livehist.master.queries.runner import QueryRunner
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable
@@ -60,6 +61,7 @@ class ClientService:
         machine_table: MachineTable,
         chunks: ChunkAccess,
         views: ViewPublisher,
+        masters: MasterMonitor,
     ) -> None:
         self._settings = settings
         self._term = term
@@ -78,6 +80,7 @@ class ClientService:
             lambda: asyncio.Semaphore(MAX_CONCURRENT_SUBMISSIONS_PER_USER)
         )
         self._views = views
+        self._masters = masters
         self._resolver = Resolver(settings.package_index)
 
     async def handle_request(self, request: Request, user: str) -> Reply:
@@ -250,7 +253,8 @@ class ClientService:
         infos = [_redact_info(query.info, user) for query in self._runner.list_active()]
         count = len(take_page(infos))
         infos[count:] = (_summarize_info(info, info.name[:MAX_SUMMARY_NAME_LENGTH]) for info in infos[count:])
-        return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos, user)
+        masters = self._masters.list_statuses()
+        return messages.ClusterStatus(self._settings.name, self._term, list(sites.values()), infos, user, masters)
 
 
 def _redact_info(info: QueryInfo, user: str) -> QueryInfo:

@@ -32,6 +32,7 @@ from livehist.master.epochs import shorten_sample_intervals, space_epochs
 from livehist.master.foreign_sites import ForeignSites
 from livehist.master.listings import take_page
 from livehist.master.machine import EndQuery, MasterMachine, RecordEvent
+from livehist.master.master_monitor import MasterMonitor
 from livehist.master.pool_service import PoolService, is_pool_request
 from livehist.master.queries.committer import Committer
 from livehist.master.queries.plans import PlanCache
@@ -149,6 +150,7 @@ class Leader:
             credentials,
             self.catalog_service.list_scanning_users,
         )
+        self._masters = MasterMonitor(settings.name, network, blobs)
         self._clients = ClientService(
             settings,
             store.term,
@@ -164,6 +166,7 @@ class Leader:
             self._machine_table,
             ChunkAccess(self._table, network, self._machine.children),
             ViewPublisher(MirrorWriter(network, set(settings.master_addresses) - {settings.address})),
+            self._masters,
         )
         self._next_tick_at = -math.inf
         self._early_reports: dict[str, Report] = {}  # The latest of each site, until `started`.
@@ -204,6 +207,7 @@ class Leader:
         self.tasks.spawn(self._clients.stop_revoked_queries())  # The previous term may have ended during a revocation.
         self.tasks.spawn(self._runner.admit_queries())
         self.tasks.spawn(self._workers.run())
+        self.tasks.spawn(self._masters.run())
         self.tasks.spawn(self._checks.run())
         self.tasks.spawn(self._checks.maintain_credentials())
         self.tasks.spawn(self._term_log.run())

@@ -37,7 +37,7 @@ from livehist.model.node_messages import (
 from livehist.outputs.partial import warm_up
 from livehist.storage.blobs import replication
 from livehist.storage.interface import BlobStore, MetadataStore
-from livehist.storage.metadata.election import LEASE_SECONDS, Election, RenewalRunner
+from livehist.storage.metadata.election import LEASE_SECONDS, Election, HangDetector, RenewalRunner
 from livehist.storage.metadata.fenced import FencedStore
 from livehist.tasks import run_all
 from livehist.transport.interface import Network, Reply, Request
@@ -68,6 +68,7 @@ class MasterServer:
         is_rejoining: Callable[[], bool] = bool,
         results: ResultStore | None = None,
         is_host_silent: Callable[[str], bool] = lambda _: False,
+        run_hang_detector: HangDetector | None = None,
     ) -> None:
         self._settings = settings
         self._network = network
@@ -85,6 +86,7 @@ class MasterServer:
             self._probe_master,
             is_rejoining,
             is_host_silent,
+            run_hang_detector,
         )
         self._plans = PlanCache()
         self._preloader = PlanPreloader(self._plans, self._open_blobs(term=0))

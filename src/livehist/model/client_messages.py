@@ -366,6 +366,15 @@ class SiteStatus(Struct):
     version_differences: dict[str, str] = {}  # Of the workers that cannot run a new query, by name.
 
 
+class MasterStatus(Struct):
+    """`name` is empty until the master has answered this leader. One that `cannot vote` is rejoining or has failed."""
+
+    name: str
+    address: str
+    state: Literal["leader", "follower", "cannot vote", "unreachable", "unknown"]
+    missing_blob_count: int = 0
+
+
 class ClusterStatus(Message):
     """`queries` has every running query, then every queued one in admission order.
 
@@ -377,6 +386,7 @@ class ClusterStatus(Message):
     sites: list[SiteStatus]
     queries: list[QueryInfo]
     caller: str = ""
+    masters: list[MasterStatus] = []
 
 
 class GetClusterUsage(Message):

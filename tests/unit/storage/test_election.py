@@ -90,6 +90,26 @@ async def test_leader_whose_process_or_host_is_gone_is_replaced_early(probe_mast
 
 
 @run_with_virtual_clock
+async def test_report_of_a_hang_ends_only_the_term_of_its_detector():
+    async def record_transaction(conditions, writes):
+        transactions.append((conditions, writes))
+
+    entries, transactions = {}, []
+    leader = Election(store := MemoryMetadataStore(entries), "a", "a:1", False, run_hang_detector=record_transaction)
+    holding = asyncio.create_task(leader.hold(await leader.acquire()))
+    followers = [create_election(MemoryMetadataStore(entries), name, probe_master=ignore_probe) for name in "bc"]
+    candidacies = {asyncio.create_task(follower.acquire()): follower for follower in followers}
+    await asyncio.sleep(5)
+    store.is_available = False
+    assert store.apply_transaction(*transactions[0])
+    [winner], [loser] = await asyncio.wait(candidacies, timeout=0.4, return_when=asyncio.FIRST_COMPLETED)
+    await asyncio.sleep(1)  # The successor has not renewed its lease yet.
+    assert not store.apply_transaction(*transactions[0]) and not loser.done()
+    assert candidacies[winner].replaced_address == "a:1"
+    await cancel_tasks([holding, loser])
+
+
+@run_with_virtual_clock
 async def test_failed_probe_does_not_shorten_the_lease_of_a_later_renewal():
     async def refuse_first_probe(address, term):
         if not masters.stores[1].is_available:

@@ -25,11 +25,15 @@ class MemberStore(EtcdStore):
         return int(response["header"]["revision"])
 
     async def confirm_entries(self, entries: Mapping[str, bytes | None]) -> None:
+        """The keys should be adjacent. A member is first read as it is, which needs no round trip to the others."""
+        request = {"key": min(entries).encode(), "range_end": max(entries).encode() + b"\0"}
+
         async def has_entries(gateway: EtcdGateway) -> bool:
             with contextlib.suppress(UnavailableError):
-                responses = await run_all(gateway.call("kv/range", {"key": key.encode()}) for key in entries)
-                values = [decode_entries(response).get(key) for key, response in zip(entries, responses, strict=True)]
-                return values == list(entries.values())
+                for is_serializable in (True, False):
+                    stored = decode_entries(await gateway.call("kv/range", request | {"serializable": is_serializable}))
+                    if all(stored.get(key) == value for key, value in entries.items()):
+                        return True
             return False
 
         tasks, member_count = [asyncio.create_task(has_entries(gateway)) for gateway in self._gateways], 0

@@ -29,6 +29,7 @@ from livehist.storage.etcd.admission import (
 )
 from livehist.storage.etcd.announcements import receive_announcements, send_announcements
 from livehist.storage.etcd.consistency import MemberStore, has_intact_records, is_member_corrupt
+from livehist.storage.etcd.hang_detection import run_hang_detector
 from livehist.storage.etcd.leadership import colocate_leaders, transfer_leadership
 from livehist.storage.etcd.log import (
     commit_logged_entries,
@@ -40,6 +41,7 @@ from livehist.storage.etcd.log import (
 from livehist.storage.etcd.process import EtcdConfiguration, EtcdPeer, EtcdTlsFiles, find_etcd, run_etcd
 from livehist.storage.etcd.state_file import MemberStateFile
 from livehist.storage.etcd.store import EtcdGateway, EtcdStore, confirm_quorum
+from livehist.storage.metadata.election import HangDetector
 from livehist.system.durable_files import sync_path, write_file
 from livehist.system.pinned_directory import check_pinned_directories
 from livehist.tasks import get_time, run_with_background
@@ -124,6 +126,10 @@ class EtcdMember:
         """Return a new client of the cluster that prefers this member. The caller closes it."""
         endpoints = [member.endpoint for member in (self._member, *self._peers)]
         return MemberStore(endpoints, self._client_context, self._get_etcd_cluster_id)
+
+    def create_hang_detector(self) -> HangDetector | None:
+        tls = self._configuration.tls
+        return functools.partial(run_hang_detector, self._member.endpoint, tls) if tls else None
 
     def _get_etcd_cluster_id(self) -> str:
         """The state file of an earlier release has none, and a full disk keeps it so."""

@@ -129,6 +129,7 @@ class EtcdStore:
                 self._page_limits.pop(prefix, None)
                 return entries
             request.setdefault("revision", response["header"]["revision"])
+            request["serializable"] = True  # A member that has this revision needs no round trip for it.
             request["key"] = next(reversed(entries)).encode() + b"\0"
             fitting_count = 1 + _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
             max_count = self._page_limits.get(prefix, _MAX_PAGE_KEY_COUNT)
@@ -137,10 +138,7 @@ class EtcdStore:
     async def transact(
         self, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None], timeout: float | None = None
     ) -> bool:
-        request = {
-            "compare": [_encode_condition(key.encode(), value) for key, value in conditions.items()],
-            "success": [_encode_write(key.encode(), value) for key, value in writes.items()],
-        }
+        request = build_transaction(conditions, writes)
         response = await self._call_any_member("kv/txn", request, is_idempotent=False, timeout=timeout)
         return bool(response.get("succeeded"))
 
@@ -214,6 +212,13 @@ def decode_entries(response: Any) -> dict[str, bytes]:
     return {
         base64.b64decode(entry["key"]).decode(errors="replace"): base64.b64decode(entry.get("value", ""))
         for entry in response.get("kvs", ())
+    }
+
+
+def build_transaction(conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]) -> dict[str, object]:
+    return {
+        "compare": [_encode_condition(key.encode(), value) for key, value in conditions.items()],
+        "success": [_encode_write(key.encode(), value) for key, value in writes.items()],
     }
 
 

@@ -13,7 +13,7 @@ from msgspec import Struct
 from livehist.errors import LivehistError, NotLeaderError, UnavailableError
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.storage.interface import MetadataStore
-from livehist.storage.metadata.fenced import FENCE_KEY, FencedStore, encode_fence
+from livehist.storage.metadata.fenced import FENCE_KEY, Entries, FencedStore, encode_fence
 from livehist.tasks import TaskSet, get_time, run_with_background
 
 logger = logging.getLogger(__name__)
@@ -32,7 +32,9 @@ _LEADER_KEY = _PREFIX + "leader"
 _RENEWAL_KEY = _PREFIX + "renewal"
 # Followed by "TERM:TIME", on the leader's clock. With one key, a delayed renewal could hide the time of a later one.
 _TIMESTAMP_PREFIX = _PREFIX + "timestamps/"
+_HUNG_VALUE = b"hung"  # Of `_RENEWAL_KEY`, until the leader's next renewal.
 
+HangDetector = Callable[[Entries, Entries], Coroutine[None, None, None]]
 SendRenewals = Callable[[MetadataStore], Coroutine[None, None, str]]
 RenewalRunner = Callable[[SendRenewals], Coroutine[None, None, str]]
 
@@ -73,7 +75,8 @@ class Election:
 
     A leader is replaced before its lease expires if `probe_master(address, term)` raises `UnavailableError`, as it does
     when the term's process has ended, or if the probe times out and `is_host_silent(name)`. A process that is merely
-    stalled keeps its lease. Two leaders may then have one, so neither grants anything that lasts from a later time than
+    stalled keeps its lease, unless `run_hang_detector(conditions, writes)` finds it idle and applies that transaction.
+    Two leaders may then have one, so neither grants anything that lasts from a later time than
     `FencedStore.renewed_at`. See journal/failover.md.
     """
 
@@ -87,6 +90,7 @@ class Election:
         probe_master: Callable[[str, int], Awaitable[object]] | None = None,
         is_rejoining: Callable[[], bool] = bool,
         is_host_silent: Callable[[str], bool] = lambda _: False,
+        run_hang_detector: HangDetector | None = None,
     ) -> None:
         self.leader_address: str | None = None
         self.proposed_term = 0  # the latest of this process
@@ -96,6 +100,7 @@ class Election:
         self._probe_master = probe_master
         self._is_rejoining = is_rejoining
         self._is_host_silent = is_host_silent
+        self._run_hang_detector = run_hang_detector
         self._name = name
         self._address = address
         self._is_sole_master = is_sole_master
@@ -118,7 +123,13 @@ class Election:
         return get_time() < self._fenced.renewed_at + LEASE_SECONDS
 
     @property
+    def _is_leader_hung(self) -> bool:
+        return self._observed_entries.get(_RENEWAL_KEY) == _HUNG_VALUE
+
+    @property
     def _takeover_time(self) -> float:
+        if self._is_leader_hung:
+            return self._renewed_at
         started_at, lease_seconds = self._failed_probe
         return self._renewed_at + (lease_seconds if started_at > self._renewed_at else LEASE_SECONDS)
 
@@ -231,8 +242,9 @@ class Election:
     async def _propose_term(self, current_record: _LeaderRecord) -> _LeaderRecord:
         """Return the new record if it is known to have replaced `current_record`, else `current_record`."""
         record = self._proposed_record = self._build_record(current_record.term + 1)
-        logger.info("%s proposes term %d", self._name, record.term)
-        writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0)}
+        cause = f", since {current_record.name} hangs" if self._is_leader_hung else ""
+        logger.info("%s proposes term %d%s", self._name, record.term, cause)
+        writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0), _RENEWAL_KEY: None}
         self.proposed_term, self._proposed_at = record.term, get_time()
         self.replaced_address = self.leader_address
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
@@ -258,7 +270,11 @@ class Election:
         self._extend_stall_deadline()
         fenced.is_lease_expired = lambda: get_time() >= fenced.renewed_at + HOST_SILENCE_SECONDS
         renewals = self._run_renewals(functools.partial(self._send_renewals, fenced))
-        fenced.end_term(await run_with_background(renewals, self._report_liveness()))
+        background = [self._report_liveness()]
+        if self._run_hang_detector is not None:
+            conditions = {_LEADER_KEY: encode(self._build_record(fenced.term))}
+            background.append(self._run_hang_detector(conditions, {_RENEWAL_KEY: _HUNG_VALUE}))
+        fenced.end_term(await run_with_background(renewals, *background))
 
     def _extend_stall_deadline(self) -> None:
         self._stall_deadline = get_time() + MAX_STALL_SECONDS
