@@ -6,21 +6,24 @@ import numpy as np
 import pytest
 
 import livehist
+from livehist.master.queries.stored_query import MAX_INLINE_TOTAL_BYTES
 from livehist.testing.generator import generate_dataset
 
 EVENT_COUNT = 1200
 
 
-def build_analysis(delay_seconds):
+def build_analysis(delay_seconds, padding_length=0):
     def list_event_numbers(events):
         time.sleep(delay_seconds)
-        return {"event_numbers": events.event.to_list()}
+        padding = np.random.default_rng(0).random(padding_length)
+        return {"event_numbers": events.event.to_list(), "padding": padding}
 
     return list_event_numbers
 
 
-def submit_and_wait_for_events(client, delay_seconds=0.05, **options):
-    query = client.submit(build_analysis(delay_seconds), "dy", chunk_size=10, view_interval=0.2, **options)
+def submit_and_wait_for_events(client, delay_seconds=0.05, padding_length=0, **options):
+    analysis = build_analysis(delay_seconds, padding_length)
+    query = client.submit(analysis, "dy", chunk_size=10, view_interval=0.2, **options)
     next(view for view in query.iter_views() if view.event_count)
     return query
 
@@ -65,8 +68,9 @@ def test_partition_gives_an_incomplete_result_that_resumes(cluster):
 @pytest.mark.parametrize("content", ["saved outputs", "a manifest"])
 def test_query_with_lost_blobs_does_not_block_other_queries(cluster, content):
     client = cluster.connect()
-    client.submit(build_analysis(0.5), "dy").cancel()  # This query owns the blobs of the shared code.
-    query = submit_and_wait_for_events(client, delay_seconds=0.5)
+    padding_length = MAX_INLINE_TOTAL_BYTES // 2  # The saved outputs are a blob.
+    client.submit(build_analysis(0.5, padding_length), "dy").cancel()  # This query owns the blobs of the shared code.
+    query = submit_and_wait_for_events(client, 0.5, padding_length)
     master = find_node(cluster, "master")
     cluster.kill_node(master.name)
     lost_paths = list(master.state_directory.rglob("*catalog*" if content == "a manifest" else f"*{query.id}*"))
@@ -80,6 +84,19 @@ def test_query_with_lost_blobs_does_not_block_other_queries(cluster, content):
     check_result(client.submit(build_analysis(0), "dy"))
     assert f"waiting for {content}" in str(query.get_timeline())
     assert query.cancel().status == "cancelled"
+
+
+def test_small_live_total_needs_no_blob_and_survives_a_stop_and_a_restart(cluster):
+    client, master = cluster.connect(), find_node(cluster, "master")
+    client.submit(build_analysis(0.05), "dy").cancel()  # This query owns the blobs of the shared code.
+    (query := submit_and_wait_for_events(client)).stop()
+    stopped_view = query.get_view()
+    cluster.kill_node(master.name)
+    assert stopped_view.status == "stopped" and not list(master.state_directory.rglob(f"*{query.id}*"))
+    cluster.restart_node(master.name)
+    assert client.get_query(query.id).get_view().outputs["event_numbers"] == stopped_view.outputs["event_numbers"]
+    query.resume()
+    check_result(query)
 
 
 @pytest.mark.parametrize("user", ["alice", "bob"])

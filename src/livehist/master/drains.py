@@ -1,13 +1,14 @@
 """Decides when a node of any role can be stopped without losing work or pausing commits."""
 
+import contextlib
 import sys
 from typing import NamedTuple
 
 from livehist.control.relay import CALL_TIMEOUT_SECONDS
-from livehist.errors import DiskFullError, InvalidRequestError, NotFoundError, NotLeaderError
+from livehist.errors import DiskFullError, InvalidRequestError, NotFoundError, NotLeaderError, UnavailableError
 from livehist.master.derived.manager import MAX_DRAIN_POLL_SECONDS
-from livehist.master.master_monitor import fetch_master_state
 from livehist.master.workers import REATTACH_TIMEOUT_SECONDS, WorkerTable
+from livehist.model.node_messages import GetMasterState, MasterState
 from livehist.storage.blobs.names import sum_blob_bytes
 from livehist.storage.blobs.replica import REPLICA_ERRORS, Replica
 from livehist.storage.blobs.replication import ReplicatedBlobStore
@@ -61,9 +62,7 @@ class Drains:
         if (is_drained := await self._workers.drain_node(name)) is not None:
             self._attach_deadlines.pop(name, None)
             return is_drained
-        states = await run_all(
-            fetch_master_state(self._network, replica.address, CALL_TIMEOUT_SECONDS) for replica in self._replicas
-        )
+        states = await run_all(self._get_master_state(replica.address) for replica in self._replicas)
         others = dict(zip(self._replicas, states, strict=True))
         target = next((replica for replica, state in others.items() if state and state.name == name), None)
         if target is None:
@@ -102,3 +101,9 @@ class Drains:
         if now >= wait.deadline:
             raise InvalidRequestError(f"{name} is not drained, since {cause}; remove the cause, and drain it again")
         self._waits[name] = wait._replace(polled_at=now)
+
+    async def _get_master_state(self, address: str) -> MasterState | None:
+        with contextlib.suppress(UnavailableError):
+            response = await self._network.call(address, GetMasterState(), timeout=CALL_TIMEOUT_SECONDS)
+            return response.get_message(MasterState)
+        return None

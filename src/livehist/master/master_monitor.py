@@ -1,7 +1,6 @@
 """The leader's knowledge of each master's state, for the cluster's status. A request never waits for a master."""
 
 import asyncio
-import contextlib
 
 from livehist.errors import LivehistError
 from livehist.model.client_messages import MasterStatus
@@ -13,12 +12,6 @@ from livehist.transport.interface import Network
 
 POLL_INTERVAL_SECONDS = 1.0
 POLL_TIMEOUT_SECONDS = 3.0
-
-
-async def fetch_master_state(network: Network, address: str, timeout: float) -> MasterState | None:
-    with contextlib.suppress(LivehistError):
-        return (await network.call(address, GetMasterState(), timeout=timeout)).get_message(MasterState)
-    return None
 
 
 class MasterMonitor:
@@ -40,8 +33,11 @@ class MasterMonitor:
     async def _poll_master(self, replica: Replica) -> None:
         status = self._statuses[replica]
         while True:
-            if (state := await fetch_master_state(self._network, replica.address, POLL_TIMEOUT_SECONDS)) is None:
+            try:
+                response = await self._network.call(replica.address, GetMasterState(), timeout=POLL_TIMEOUT_SECONDS)
+            except LivehistError:
                 status.state = "unreachable"
             else:
+                state = response.get_message(MasterState)
                 status.name, status.state = state.name, "follower" if state.can_vote else "cannot vote"
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -244,7 +244,7 @@ class Election:
         record = self._proposed_record = self._build_record(current_record.term + 1)
         cause = f", since {current_record.name} hangs" if self._is_leader_hung else ""
         logger.info("%s proposes term %d%s", self._name, record.term, cause)
-        writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0), _RENEWAL_KEY: None}
+        writes = {_LEADER_KEY: encode(record), FENCE_KEY: encode_fence(record.term, 0), _RENEWAL_KEY: b""}
         self.proposed_term, self._proposed_at = record.term, get_time()
         self.replaced_address = self.leader_address
         with contextlib.suppress(UnavailableError):  # the next poll shows the outcome
