@@ -77,6 +77,20 @@ figures include the change to merge processes, whose time counts towards the mas
 The target of 1.5 s of the master's CPU is missed. Its profile is flat: a third adds bins, whose rows move between packed segments; a quarter
 decodes and validates batches; the rest encodes, transfers and writes each commit's total.
 
+## Many keys with lists
+
+Sixteen chunks that each returned the same 200,000 keys with a short list did not end within 400 s. Each chunk's list was a fragment, which cost every encoding 23 µs and every decoding 12 µs, so
+the total took two minutes per hop. The timeouts of flushes count keys, not fragments, so its transfers were probably repeated too.
+
+| Option | Verdict |
+| --- | --- |
+| A field of the node for short fragments, which msgspec encodes natively | Not built. The encoded node is the key of a stored instance's skeleton, so a resumed query would have got two groups per instance. |
+| A table of lists, like that of numbers | Not built. It would be the fastest, but is a third kind of table in every operation on a dict. |
+| **A merge joins adjacent fragments below 256 bytes into a run** (format 7) | Built. The order of fragments and a single chunk's nodes stay as they were. |
+
+The sum of four chunks is encoded in 2.8 s instead of 18.6 s, under a profiler, and that no longer grows with the chunks. The query ends in 69 s on four workers that share four busy cores with the other nodes.
+What remains is about 15 µs of Python per key and hop.
+
 ## Sparse histograms
 
 A `ChunkedHist` went through `to_hist`, and counted with every combination of its categories: 2 MB were refused as 6.5 GB. Its node already

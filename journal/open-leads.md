@@ -7,7 +7,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | --- | --- |
 | Queries | Regression: 20 client processes that start at once wait up to 67 s on one loaded worker, against 12 s, since each needs [its own template](client-hash-secret.md). After a power loss, first chunks took 35 to 59 s. |
 | | A friend of 20,000 files had no view for 9 s on 60 workers. It did not repeat on six. |
-| | 16 chunks that each return the same 200,000 keys with lists did not end within 400 s on five shared cores. Two such merge rounds may block others for minutes. |
 | | With connections between workers blocked, a friend's reader still ran after 75 s, despite `unavailable_timeout=20`. Pausing a worker's children blocked a run for two minutes. |
 | | A temporary file of over 32 MiB that fills a disk and is deleted at once fails the query if its library omits the error number. |
 | | A long `view_interval` delays quota checks. Not tried on real processes: clocks that run at different rates. |

@@ -127,7 +127,7 @@ def _find_mapping(buffer: Any) -> SpoolMapping | None:
 
 
 def is_spilled(buffer: Buffer) -> bool:
-    return _find_mapping(buffer) is not None
+    return type(buffer) is not bytes and _find_mapping(buffer) is not None
 
 
 def count_retained_bytes(buffers: Iterable[Buffer]) -> int:

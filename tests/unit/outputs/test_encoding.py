@@ -46,8 +46,8 @@ def test_format_version_1_is_readable():
 
 
 def test_other_format_versions_are_named():
-    with pytest.raises(ProtocolError, match=r"version 7.*version 6"):
-        Partial.decode(build_message(None, version=7))
+    with pytest.raises(ProtocolError, match=r"version 8.*version 7"):
+        Partial.decode(build_message(None, version=8))
 
 
 def test_empty_partial_round_trips():

@@ -29,6 +29,8 @@ def classify_numbers(values: NDArray[Any]) -> int:
 
 def merge_flags(left: FlagsByField, right: FlagsByField) -> FlagsByField:
     """Return the union, or raise `OutputError` if no dtype holds the values of a field."""
+    if not right:
+        return left
     merged = left | {field: flags | left.get(field, 0) for field, flags in right.items()}
     for field, flags in merged.items():
         for conflict, description in _CONFLICTS.items():

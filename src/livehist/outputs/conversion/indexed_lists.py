@@ -11,7 +11,7 @@ from livehist.outputs.nodes.mapping import AnyNode, DictNode, check_nodes, merge
 
 def _sum_by_index(node: SequenceNode) -> AnyNode:
     total: AnyNode = NoneNode()
-    for fragment in node.fragments:
+    for fragment in node.iter_fragments():
         check_nodes(total, added := convert_by_index(node.container, fragment))
         total = merge_nodes(total, added)
     return total

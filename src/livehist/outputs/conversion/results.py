@@ -100,7 +100,7 @@ def _build_dict(node: DictNode) -> Any:
 def _build_sequence(node: SequenceNode) -> Any:
     parts = [
         decode_plain(fragment.data, restore_library_item)
-        for fragment in sorted(node.fragments, key=lambda fragment: fragment.rank)
+        for fragment in sorted(node.iter_fragments(), key=lambda fragment: fragment.rank)
     ]
     match node.container:
         case "constant":

@@ -45,13 +45,13 @@ from livehist.outputs.encoding.sections import SectionReader, compute_padded_siz
 from livehist.outputs.encoding.segment_groups import SegmentReader, encode_group
 from livehist.outputs.kernels.calls import join_buffers
 from livehist.outputs.limits import MAX_DECODED_BYTES, MAX_INTEGER_BITS, MAX_OUTPUT_BYTES
-from livehist.outputs.nodes.base import Fragment, check_format
+from livehist.outputs.nodes.base import Fragment, FragmentRun, check_format
 from livehist.outputs.nodes.mapping import AnyNode
 from livehist.outputs.nodes.tabulation import tabulate_histograms
 from livehist.system.checksum import compute_checksum
 from livehist.system.spool import MIN_SPILLED_BYTES, allocate_buffer, release_pages, store_buffers
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 _MAGIC = b"LHPT"
 _PREFIX = struct.Struct("<4sIQQ")  # Magic, version, header size, body size.
 _CHECKSUM_BYTES = 8
@@ -84,6 +84,7 @@ class _ScalarRecord(Struct, array_like=True):
 class _FragmentRecord(Struct, array_like=True):
     rank: int
     size: Size
+    is_run: bool = False  # From version 7 on.
 
 
 class _SegmentedArrayRecord(Struct):
@@ -109,7 +110,7 @@ class _FieldWriter:
             self.records.append(_ScalarRecord(encode_integer(field.numerator), field.shift, field.non_finite))
         elif isinstance(field, Fragment):
             self._sections_by_position[position] = [field.data]
-            self.records.append(_FragmentRecord(field.rank, field.size))
+            self.records.append(_FragmentRecord(field.rank, field.size, isinstance(field, FragmentRun)))
         else:
             self.arrays_by_position[position] = field
             self.records.append(None)
@@ -169,8 +170,9 @@ class _FieldReader:
             return ExactScalar(decode_integer(scalar.numerator), scalar.shift, scalar.non_finite)
         if field_class is Fragment:
             fragment = msgspec.convert(raw_record, _FragmentRecord)
-            self._body_fields.append((Fragment(fragment.rank, b""), fragment, [fragment.size]))
-            self.output_size += fragment.size
+            fragment_class = FragmentRun if fragment.is_run else Fragment
+            self._body_fields.append((fragment_class(fragment.rank, b""), fragment, [fragment.size]))
+            self.output_size += 0 if fragment.is_run else fragment.size  # A run has prefixes, and does not expand.
         elif isinstance(raw_record, dict):
             return self._create_segmented_array(msgspec.convert(raw_record, _SegmentedArrayRecord))
         else:
@@ -292,7 +294,7 @@ def _decode_first_part(data: memoryview, source_id: int) -> tuple[PartialFields,
     check_format(magic == _MAGIC, "magic number")
     parts, checksum = SectionReader(data[_PREFIX.size :]), 0
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version not in (1, 2, 3, 4, 5):
+    if version not in (1, 2, 3, 4, 5, 6):
         check_format_version("the partial", version, FORMAT_VERSION)
     if version != 1:
         checksum = compute_checksum([data[: len(data) - len(parts.remaining)]])

@@ -47,6 +47,7 @@ MAX_BATCHED_PARAMETERS = 8
 _READING_KERNELS = ("add_rows", "unpack_pairs", "measure_packed_size", "run_calls")
 _MAX_BRIEF_ADDITION_LENGTH = 8192
 _MAX_BRIEF_SCAN_LENGTH = 2**18
+_MAX_BRIEF_COPY_BYTES = 1024
 _EmptyBuffer = ctypes.c_char * 0
 _LOAD_LOCKS = {group: threading.Lock() for group in KernelGroup}
 
@@ -200,6 +201,8 @@ def measure_packed_sizes(tags_by_pair: Sequence[Bytes]) -> list[int]:
 
 
 def join_buffers(buffers: Sequence[Buffer], destination: Bytes) -> None:
+    groups = itertools.groupby(buffers, lambda buffer: len(buffer) <= _MAX_BRIEF_COPY_BYTES)
+    buffers = [buffer for is_brief, group in groups for buffer in ([b"".join(group)] if is_brief else group)]
     *offsets, _ = itertools.accumulate(map(len, buffers), initial=0)
     calls = [
         (destination[offset:], np.frombuffer(buffer, np.uint8), len(buffer))

@@ -5,7 +5,8 @@ The fields of the nodes are part of the stored format: changing them needs a new
 
 import itertools
 import math
-from collections.abc import Iterator
+import struct
+from collections.abc import Iterable, Iterator
 from typing import Annotated, Any, Literal, Self
 
 from msgspec import Meta, Struct, field
@@ -22,6 +23,9 @@ from livehist.system.spool import is_spilled
 ORDERS_PER_RANK = 1 << 32  # See `iter_orders`.
 NODE_HEADER_BYTES = 48  # Typical encoded sizes, without the contents.
 _FRAGMENT_HEADER_BYTES = 12
+_RUN_PREFIX = struct.Struct("<qB")  # A fragment's rank and size.
+_MAX_JOINED_BYTES = 255  # A view sends so short a fragment again in any case.
+_MAX_RUN_BYTES = 16 << 10
 
 Count = Annotated[int, Meta(ge=0, le=MAX_OUTPUT_BYTES)]
 # The last five each hold one attribute of an instance, and are never merged.
@@ -179,8 +183,43 @@ class Fragment:
         return len(self._data)
 
 
+class FragmentRun(Fragment):
+    """Consecutive short fragments in one buffer, each behind its rank and size. Its own `rank` is unused."""
+
+    __slots__ = ()
+
+    def iter_fragments(self) -> Iterator[Fragment]:
+        data, stop = self.data, 0
+        while stop < len(data):
+            check_format((start := stop + _RUN_PREFIX.size) <= len(data), "run of fragments")
+            rank, size = _RUN_PREFIX.unpack_from(data, stop)
+            check_format((stop := start + size) <= len(data), "run of fragments")
+            yield Fragment(rank, data[start:stop])
+
+
+def _encode_as_run(fragment: Fragment) -> Buffer | None:
+    """Return None if `fragment` is too long to be joined with another."""
+    if isinstance(fragment, FragmentRun):
+        return fragment.data if fragment.size < _MAX_RUN_BYTES else None
+    return (
+        _RUN_PREFIX.pack(fragment.rank, size) + fragment.data if (size := fragment.size) <= _MAX_JOINED_BYTES else None
+    )
+
+
+def append_fragments(fragments: list[Fragment], added: Iterable[Fragment]) -> None:
+    """Join short neighbors, since each fragment costs every encoding and decoding several microseconds."""
+    for fragment in added:
+        if fragments and (right := _encode_as_run(fragment)) and (left := _encode_as_run(fragments[-1])):
+            fragments[-1] = FragmentRun(0, b"".join((left, right)))
+        else:
+            fragments.append(fragment)
+
+
 class SequenceNode(Node):
-    """A list or column of `length` items. Its fragments, of `size` bytes in all, are sorted only for the user."""
+    """A list or column of `length` items. Its fragments are sorted only for the user.
+
+    They have `size` bytes in all, without the prefixes within runs.
+    """
 
     container: SequenceContainer
     item_type: str
@@ -193,11 +232,19 @@ class SequenceNode(Node):
     def is_column(self) -> bool:
         return self.container in ("Column", "column_accumulator")
 
+    def iter_fragments(self) -> Iterator[Fragment]:
+        """Yield the fragment of each chunk, in the order of the merges."""
+        for fragment in self.fragments:
+            yield from fragment.iter_fragments() if isinstance(fragment, FragmentRun) else (fragment,)
+
     def get_size(self) -> int:
         return self.size
 
     def estimate_encoded_size(self) -> int:
-        return NODE_HEADER_BYTES + len(self.item_type) + _FRAGMENT_HEADER_BYTES * len(self.fragments) + self.size
+        size = NODE_HEADER_BYTES + len(self.item_type)
+        for fragment in self.fragments:
+            size += _FRAGMENT_HEADER_BYTES + fragment.size
+        return size
 
     def check_merge(self, other: Self) -> int:
         check_equal("item type", self.item_type, other.item_type)
@@ -207,7 +254,7 @@ class SequenceNode(Node):
     def merge(self, other: Self) -> None:
         self.container = max(self.container, other.container)
         self.number_flags = merge_flags(self.number_flags, other.number_flags)
-        self.fragments += other.fragments
+        append_fragments(self.fragments, other.fragments)
         self.length += other.length
         self.size += other.size
 
@@ -218,4 +265,6 @@ class SequenceNode(Node):
         return {"kind": "column" if self.is_column else "list", "length": self.length}
 
     def validate(self, depth: int) -> None:
-        check_format(0 < self.size == sum(fragment.size for fragment in self.fragments), "sequence size")
+        prefix_bytes = sum(fragment.size for fragment in self.fragments) - self.size
+        run_bytes = sum(fragment.size for fragment in self.fragments if isinstance(fragment, FragmentRun))
+        check_format(self.size > 0 and 0 <= prefix_bytes <= run_bytes, "sequence size")

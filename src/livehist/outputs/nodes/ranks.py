@@ -8,7 +8,15 @@ from numpy.typing import NDArray
 
 from livehist.outputs.conversion.instance_groups import RANKS_KEY
 from livehist.outputs.encoding.plain import decode_plain, encode_plain
-from livehist.outputs.nodes.base import ORDERS_PER_RANK, ArrayNode, Fragment, NoneNode, NumberNode, SequenceNode
+from livehist.outputs.nodes.base import (
+    ORDERS_PER_RANK,
+    ArrayNode,
+    Fragment,
+    NoneNode,
+    NumberNode,
+    SequenceNode,
+    append_fragments,
+)
 from livehist.outputs.nodes.histogram import HistogramNode
 from livehist.outputs.nodes.key_table import KeyTable, Numbers
 from livehist.outputs.nodes.keys import encode_lookup_key
@@ -42,7 +50,9 @@ def map_ranks(node: AnyNode, ranks: RankMap) -> AnyNode:
         case NoneNode() | NumberNode() | ArrayNode() | SetNode() | ExtremumNode():
             return node
         case SequenceNode():
-            return replace(node, fragments=list(map(ranks.map_fragment, node.fragments)))
+            fragments: list[Fragment] = []
+            append_fragments(fragments, map(ranks.map_fragment, node.iter_fragments()))
+            return replace(node, fragments=fragments)
         case TopKNode():
             return replace(
                 node, blocks=[replace(item, fragment=ranks.map_fragment(item.fragment)) for item in node.blocks]
