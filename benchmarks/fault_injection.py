@@ -68,6 +68,42 @@ def throttle_executors(workers):
 
 
 @contextlib.contextmanager
+def throttle_machine(pid, speed):
+    """Let the worker `pid` and its descendants run on one core for the fraction `speed` of the time.
+
+    Like time that a hypervisor takes, this does not count as waiting for a core. Suspended executors stay stopped.
+    """
+
+    def list_running_descendants(pids):
+        running = []
+        for parent in pids:
+            with contextlib.suppress(OSError, psutil.Error):
+                for child in _list_children([parent]):
+                    running += [child] * (psutil.Process(child).status() != psutil.STATUS_STOPPED)
+                    running += list_running_descendants([child])
+        return running
+
+    def apply_duty_cycle():
+        while not is_ended.wait(CPU_SLICE_SECONDS):
+            resume_at = time.monotonic() + CPU_SLICE_SECONDS * (1 / speed - 1)
+            with pause_processes([pid]), pause_processes(list_running_descendants([pid])):
+                is_ended.wait(resume_at - time.monotonic())
+
+    for process in (worker := psutil.Process(pid), *worker.children(recursive=True)):
+        with contextlib.suppress(OSError, psutil.Error):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, [max(os.sched_getaffinity(0))])
+    is_ended = threading.Event()
+    thread = threading.Thread(target=apply_duty_cycle)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_ended.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def throttle_disk(directory, bytes_per_second):
     """Limit the total rate at which executors and file services read the files in `directory`."""
     path = directory / "bytes_per_second.tmp"

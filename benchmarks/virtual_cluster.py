@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -27,12 +28,13 @@ from livehist.model.job_events import WaitReason
 from livehist.model.queries import ChunkFailure, Code, FailureKind, QueryOptions, Usage
 from livehist.outputs.partial import Partial, warm_up
 from livehist.outputs.tree import Outputs
+from livehist.scheduling.constants import PREEMPTION_RATIO
 from livehist.tasks import get_time
 from livehist.worker.executors.interface import RunResult
 from livehist.worker.executors.slow_chunks import SlowChunks
 from tests.simulation.analysis import compute_checksum, decode_partial, get_nominal_size
 from tests.simulation.cluster import ADMIN_TOKEN, PROFILE, Cluster
-from tests.simulation.kernel import Clock
+from tests.simulation.kernel import Clock, resolve_future
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.timed_executors import TimedExecutors
 from tests.simulation.world import Host, World
@@ -54,6 +56,7 @@ CALL_CHECK_SECONDS = 0.25
 TIMING_SECONDS = 0.3  # For a second executor to time a chunk's first events.
 STARTUP_SECONDS = 5.0
 QUERY_TIMEOUT_SECONDS = 3600.0
+CONTENDED_CPU_FRACTION = 0.03  # Of an executor, while its daemon transfers bytes.
 
 
 @dataclass(frozen=True)
@@ -118,12 +121,37 @@ class Outcome(NamedTuple):
         return self.usage.remote_bytes / self.byte_count
 
 
+class FileService:
+    """Serves one request at a time, in the order of their jobs' priorities. Checks of cached files go first."""
+
+    def __init__(self, host, transfer_seconds_by_worker):
+        self._host = host
+        self._transfer_seconds_by_worker = transfer_seconds_by_worker
+        self._requests = []  # A heap.
+        self._request_numbers = itertools.count()
+        self._is_busy = False
+
+    def add_request(self, priority, seconds, on_sent=bool, uses_core=True):
+        heapq.heappush(self._requests, (-priority, next(self._request_numbers), seconds, on_sent, uses_core))
+        if not self._is_busy:
+            self._serve_next_request()
+
+    def _serve_next_request(self):
+        self._is_busy = bool(self._requests)
+        if self._is_busy:
+            *_, seconds, on_sent, uses_core = heapq.heappop(self._requests)
+            self._transfer_seconds_by_worker[self._host.name] += seconds * uses_core
+            self._host.process.call_later(seconds, on_sent)
+            self._host.process.call_later(seconds, self._serve_next_request)
+
+
 class Model:
     """The scenario of a `World`, and the state of its disks and links."""
 
     wan_latency = WAN_LATENCY
     memory_limit_bytes = 10**10
     divides_chunks = False
+    connection_seconds = 0.0  # Before the first read of one worker from another.
     file_service_bytes_per_second = FILE_SERVICE_BYTES_PER_SECOND
 
     def __init__(self, workers_per_site, seed, slot_count=1):
@@ -149,7 +177,12 @@ class Model:
         self.disk_rates = dict.fromkeys(self.workers, DISK_BYTES_PER_SECOND)
         self.analysis_by_query = {}
         self.transfer_seconds_by_worker = Counter()
+        self.sent_bytes_by_worker = Counter()
         self.slot_seconds_by_user = Counter()
+        self.file_services = {
+            name: FileService(host, self.transfer_seconds_by_worker) for name, host in self.workers.items()
+        }
+        self._connection_times = {}
         self._free_times = defaultdict(float)
 
     def compute_cpu_seconds(self, analysis, chunk):
@@ -160,21 +193,36 @@ class Model:
         """Return the worker that serves `root` to those that cannot read it."""
         return self.workers.get(root) or next(host for host in self.workers.values() if root in host.root_names)
 
-    def start_read(self, reader, root, byte_count):
-        """Return the time at which the bytes arrive. A read of none only checks a file whose columns are cached."""
-        time = self.occupy_resource(("disk", root), reader.process.time(), byte_count / self.disk_rates[root])
+    def start_read(self, reader, root, byte_count, priority):
+        """Return a future that is done when the bytes arrive. A read of none only checks a file that is cached."""
+        loop, arrival = reader.process, reader.process.create_future()
+        time = self.occupy_resource(("disk", root), loop.time(), byte_count / self.disk_rates[root])
         if root in reader.root_names:
-            return time
+            if time <= loop.time():
+                arrival.set_result(None)
+            loop.call_at(time, resolve_future, arrival, None)
+            return arrival
         source = self.find_source(root)
-        root = source.name
         seconds = FILE_SERVICE_CALL_SECONDS + byte_count / self.file_service_bytes_per_second
-        source_seconds, reader_seconds = (seconds / self.serving_speed_by_worker[name] for name in (root, reader.name))
-        self.transfer_seconds_by_worker.update({root: source_seconds, reader.name: reader_seconds})
-        time = self.occupy_resource(("file service", root), time, source_seconds)
-        if is_cross_site := source.site != reader.site:
-            time = self.occupy_resource(("link", source.site, reader.site), time, byte_count / LINK_BYTES_PER_SECOND)
-        round_trip_count = REMOTE_ROUND_TRIP_COUNT if byte_count else 1
-        return time + 2 * round_trip_count * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
+        is_cross_site = source.site != reader.site
+        delay = 2 * (REMOTE_ROUND_TRIP_COUNT if byte_count else 1) * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
+        connected_at = self._connection_times.setdefault((reader.name, source.name), time + self.connection_seconds)
+
+        def receive_bytes():
+            self.transfer_seconds_by_worker[reader.name] += seconds / self.serving_speed_by_worker[reader.name]
+            link_seconds = is_cross_site * byte_count / LINK_BYTES_PER_SECOND
+            link = ("link", source.site, reader.site)
+            time = self.occupy_resource(link, loop.time(), link_seconds) if link_seconds else loop.time()
+            loop.call_at(time + delay, resolve_future, arrival, None)
+
+        self.sent_bytes_by_worker[source.name] += byte_count
+        request = (
+            priority if byte_count else math.inf,
+            seconds / self.serving_speed_by_worker[source.name],
+            receive_bytes,
+        )
+        loop.call_at(max(time, connected_at), self.file_services[source.name].add_request, *request)
+        return arrival
 
     def occupy_resource(self, key, time, seconds):
         """Return when a request that arrives at `time` has passed through a first-in, first-out resource."""
@@ -251,13 +299,13 @@ class ModelledExecutors(TimedExecutors):
         self._model = world.scenario
         self._host = host
         self._started_job_ids = set()
-        self._arrival_times = {}
+        self._arrivals = {}
         self._slow_chunks, self._futile_times = {}, {}  # By job ID, and by user.
-        self._cached_columns = set()  # Analyses have no columns in common.
+        self._cached_columns = {}  # Analyses have no columns in common.
 
     async def prefetch_chunk(self, job, chunk, servers):
         if job.id in self._started_job_ids:  # Otherwise the columns are unknown.
-            await asyncio.sleep(self._start_read(job, chunk))
+            await asyncio.shield(self._start_read(job, chunk))
 
     async def compute_result(self, job, run, servers):
         try:
@@ -279,10 +327,12 @@ class ModelledExecutors(TimedExecutors):
             [root] = chunk.file.replicas
             if not model.find_source(root).process.is_alive:
                 return RunResult(None, failures=[ChunkFailure(chunk.index, FailureKind.READ, "refused", root)])
-            read_seconds = self._start_read(job, chunk)
-            run.read_interval = get_time(), get_time() + read_seconds
-            await run.spend_seconds(read_seconds)
-            usage.read_seconds += read_seconds
+            if not (arrival := self._start_read(job, chunk)).done():
+                run.read_interval, started_seconds = (get_time(), math.inf), run.measure_active_seconds()
+                arrival.add_done_callback(lambda _: setattr(run, "read_interval", (0.0, 0.0)))
+                await asyncio.shield(arrival)
+                usage.read_seconds += run.measure_active_seconds() - started_seconds
+                await run.spend_seconds(0.0)
             for following in run.chunks[run.started_count :][:1]:
                 self._start_read(job, following)
             division = await self._call_analysis(job, run, chunk, model.compute_cpu_seconds(analysis, chunk))
@@ -316,27 +366,31 @@ class ModelledExecutors(TimedExecutors):
         return division
 
     def _start_read(self, job, chunk):
-        """Return the time until the bytes of `chunk` arrive."""
-        if (key := (job.id, chunk.index, chunk.file.replicas[0])) not in self._arrival_times:
-            analysis = self._model.analysis_by_query[job.query_id]
-            columns = (analysis, chunk.file.name, chunk.start)
-            byte_count = 0 if columns in self._cached_columns else (chunk.stop - chunk.start) * analysis.bytes_per_event
-            if key[-1] not in self._host.root_names:
-                self._cached_columns.add(columns)
-            self._arrival_times[key] = self._model.start_read(self._host, key[-1], byte_count)
-            if key[-1] not in self._host.root_names:
-                self.read_times.record_read(byte_count, self._arrival_times[key] - self._host.process.time())
-        return max(0.0, self._arrival_times[key] - self._host.process.time())
+        """Return a future that is done when the bytes of `chunk` have arrived, for this job or for an earlier one."""
+        if (key := (job.id, chunk.index, root := chunk.file.replicas[0])) not in self._arrivals:
+            analysis, started_at = self._model.analysis_by_query[job.query_id], self._host.process.time()
+            priority = self._host.server._machine.slots.get_priority(job.id)
+            cached, fetch_priority = self._cached_columns.get(
+                columns := (analysis, chunk.file.name, chunk.start), (None, 0)
+            )
+            if cached and not cached.done() and priority > PREEMPTION_RATIO * fetch_priority:
+                cached = None
+            byte_count = 0 if cached else (chunk.stop - chunk.start) * analysis.bytes_per_event
+            arrival = self._model.start_read(self._host, root, byte_count, priority)
+            self._arrivals[key] = asyncio.gather(arrival, cached) if cached and not cached.done() else arrival
+            if root not in self._host.root_names and not cached:
+                self._cached_columns[columns] = arrival, priority
+                arrival.add_done_callback(lambda _: self.read_times.record_read(byte_count, get_time() - started_at))
+        return self._arrivals[key]
 
     async def _use_core(self, run, cpu_seconds):
         """The transfers of the worker's daemon meanwhile take the core from `run`."""
         name, transfer_seconds = self._host.name, self._model.transfer_seconds_by_worker
         speed, transfer_seconds[name] = self._model.speed_by_worker[name], 0.0
-        await run.spend_seconds(
-            cpu_seconds / speed, cpu_fraction=1.0 if speed > 0.5 else speed
-        )  # Below, its core is shared.
-        run.contention_seconds += transfer_seconds[name]
-        await run.spend_seconds(transfer_seconds.pop(name, 0.0))
+        await run.spend_seconds(cpu_seconds / speed, 1.0 if speed > 0.5 else speed)  # Below, its core is shared.
+        while (seconds := transfer_seconds.pop(name, 0.0) / self._model.slot_count) > 0:
+            run.contention_seconds += seconds
+            await run.spend_seconds(seconds, CONTENDED_CPU_FRACTION)
 
 
 class ModelledCluster(Cluster):

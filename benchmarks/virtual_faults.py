@@ -94,7 +94,7 @@ async def pause_worker(world, cluster):
 async def occupy_file_service(world, cluster):
     """Other queries keep the file service of the fullest disk busy for the first seconds."""
     host = world.list_hosts("worker")[0]
-    world.scenario.occupy_resource(("file service", host.name), host.process.time(), BUSY_SOURCE_SECONDS)
+    world.scenario.file_services[host.name].add_request(1.0, BUSY_SOURCE_SECONDS, uses_core=False)
 
 
 async def restart_nodes(worker_stride, delay_seconds, world, cluster):

@@ -8,7 +8,7 @@ import argparse
 import asyncio
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
@@ -31,6 +31,7 @@ ANALYSES = {
 HEAVY_FILE_FACTOR = 30.0
 SPEED_RANGE = (0.55, 1.1)  # Processors differ by up to 2x.
 ENDLESS_NEIGHBOR = Arrival(0.0, "neighbor", "neighbor", "endless", "whole-5-1")
+SLOW_HOLDER_SPEED, SLOW_HOLDER_SERVING_SPEED = 0.15, 0.12
 SHARED_SECONDS = 30.0
 # The analysis and the number of simultaneous queries of each user who competes for a share.
 BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("variations", 3), ("dimuon", 8), ("scan", 4)]
@@ -83,6 +84,15 @@ async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.
     return f"{'; '.join(cells)}; mean {mean_seconds:.2f}; longest gaps: {max_gaps}; {local_fraction:.0%} local"
 
 
+async def run_with_slow_holder(client: VirtualClient, arguments, datasets):
+    """The worker with the most unreplicated files is slow, and so is its file service."""
+    model = client.model
+    [(name, _)] = Counter(file.replicas[0] for file in model.files if len(file.replicas) == 1).most_common(1)
+    model.speed_by_worker[name], model.serving_speed_by_worker[name] = SLOW_HOLDER_SPEED, SLOW_HOLDER_SERVING_SPEED
+    summary = await run_traffic(client, arguments, datasets)
+    return f"{summary}; the slow worker sent {model.sent_bytes_by_worker[name] / 1e6:.0f} MB"
+
+
 async def measure_shares(client: VirtualClient, arguments, datasets):
     async def submit_repeatedly(user, analysis):
         while (seconds := deadline - asyncio.get_running_loop().time()) > 0:
@@ -104,6 +114,7 @@ CASES = {
     "traffic": run_traffic,
     "double-rate": lambda *arguments: run_traffic(*arguments, rate_factor=2.0),
     "endless-neighbor": lambda *arguments: run_traffic(*arguments, neighbors=[ENDLESS_NEIGHBOR]),
+    "slow-holder": run_with_slow_holder,
     "shares": measure_shares,
 }
 
@@ -111,6 +122,7 @@ CASES = {
 def simulate_case(arguments, name, seed):
     layout = Layout(seed, arguments.workers, round(arguments.workers * FILES_PER_WORKER))
     model, datasets = build_model(layout, arguments.slots), plan_datasets(layout, min_replica_count=1)
+    model.connection_seconds = arguments.connection_seconds
     files_by_dataset = {key: [model.files[index] for index in indexes] for key, indexes in datasets.items()}
     return run_scenario(model, files_by_dataset, lambda client: CASES[name](client, arguments, datasets))
 
@@ -122,6 +134,7 @@ def main():
     parser.add_argument("--slots", type=int, default=1, help="per worker")
     parser.add_argument("--rate", type=float, default=1.47, help="queries per second")
     parser.add_argument("--seconds", type=float, default=180, help="the interval of the arrivals")
+    parser.add_argument("--connection-seconds", type=float, default=0.0, help="before a first read from a worker")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--processes", type=int, help="the default is one per core")
     arguments = parser.parse_args()

@@ -16,10 +16,10 @@ def test_few_reads_from_other_sites_join_the_queue_of_a_congested_root(seed):
     model, cross_site_reads = _build_model(WORKLOAD, seed), []
     source, start_read = next(iter(model.workers.values())), model.start_read
 
-    def record_read(reader, root, byte_count):
+    def record_read(reader, root, *arguments):
         if root in source.root_names and reader.site != source.site:
             cross_site_reads.append(reader.name)
-        return start_read(reader, root, byte_count)
+        return start_read(reader, root, *arguments)
 
     async def run_queries(client):
         first_query = asyncio.ensure_future(client.run_query(ANALYSIS, "events", user="first"))
@@ -29,3 +29,21 @@ def test_few_reads_from_other_sites_join_the_queue_of_a_congested_root(seed):
 
     run_scenario(model, {"events": model.files}, run_queries, occupy_file_service)
     assert len(cross_site_reads) < 40  # Of the order of 150 if each job has to discover the congestion.
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_slow_holder_of_popular_files_sends_each_once_and_then_delays_no_query(seed):
+    model = _build_model(Workload(workers_per_site=5, file_count=600, replica_fraction=0), seed)
+    name = next(iter(model.workers))
+    model.speed_by_worker[name] = model.serving_speed_by_worker[name] = 0.1
+    stored_bytes = WORKLOAD.bytes_per_chunk * sum(file.replicas == (name,) for file in model.files)
+
+    async def run_queries(client):
+        await client.run_query(ANALYSIS, "events")
+        await asyncio.gather(*(client.run_query(ANALYSIS, "events", user) for user in "abc"))
+        sent_bytes = model.sent_bytes_by_worker[name]
+        return sent_bytes, await client.run_query(ANALYSIS, "events")
+
+    sent_bytes, outcome = run_scenario(model, {"events": model.files}, run_queries)
+    assert model.sent_bytes_by_worker[name] == sent_bytes <= 2 * stored_bytes
+    assert outcome.seconds < 1.5 * outcome.ideal_seconds

@@ -29,7 +29,7 @@ from livehist.model.members import Member
 from livehist.model.queries import FailureKind, Status
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
-from livehist.scheduling.congestion import CongestedRoots
+from livehist.scheduling.congestion import unite_roots
 from livehist.scheduling.grants import GrantSizer, count_grant_chunks, select_grant
 from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
@@ -93,7 +93,6 @@ class MasterMachine(Parent[ClusterJob]):
         self._started_at = math.inf
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._balancing_budget = BalancingBudget()
-        self._congestion = CongestedRoots()
         self._grants = GrantSizer()
         self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
         self._chunk_caches: dict[str, ChunkCacheMirror] = {}  # By site.
@@ -158,8 +157,7 @@ class MasterMachine(Parent[ClusterJob]):
         if job := self.jobs.get(job_id):
             del self.flush_schedules[job_id]
             self._planner.remove_job(job)
-            if job.usage.read_bytes and not job.unfinished_count:
-                self._history.read_bytes[job.input_key] = job.usage.read_bytes
+            self._record_input_size(job)
             self._job_counts[job.spec.user] -= 1
             if not self._job_counts[job.spec.user]:
                 del self._job_counts[job.spec.user]
@@ -342,9 +340,10 @@ class MasterMachine(Parent[ClusterJob]):
         if not job.ledger.holders:
             job.priority = self._priorities.compute_priority(job)
         job.apply_cost_factors()
-        self._update_congestion(job, now)
+        self._update_congestion(job)
         cache_bytes = sum(site.capacity.column_cache_bytes for site in self.children.values())
-        read_bytes = max(job.usage.read_bytes, self._history.read_bytes.get(job.input_key, math.inf))
+        self._record_input_size(job)
+        read_bytes = max(job.usage.read_bytes, self._history.get_other_read_bytes(job.input_key, job.spec.id))
         job.fits_column_cache = read_bytes < constants.MAX_CACHED_FRACTION * cache_bytes
         local_by_site, readable = job.availability.local_by_site, job.availability.readable
         sites = [
@@ -371,15 +370,15 @@ class MasterMachine(Parent[ClusterJob]):
             self._notify_child(name, job.spec.id)
         self._grant_chunks(job, now)
 
-    def _update_congestion(self, job: ClusterJob, now: float) -> None:
-        """Only readers within a root's own site count: others may wait for their link."""
-        chunks_by_root = job.availability.usable_by_replica
-        for name in job.ledger.holders:
-            if waiting := job.get_backlog(name).waiting:
-                self._congestion.record_waiting(
-                    waiting, self.children[name].capacity.servers_by_root, chunks_by_root, now
-                )
-        job.congested = self._congestion.select_chunks(chunks_by_root, now)
+    def _record_input_size(self, job: ClusterJob) -> None:
+        """Later jobs need not wait for the end of this one to count as repeated reads."""
+        if job.usage.read_bytes and job.usage.chunk_count and job.has_plan:
+            byte_count = job.usage.read_bytes * (1 + job.unfinished_count / job.usage.chunk_count)
+            self._history.record_read_bytes(job.input_key, job.spec.id, byte_count)
+
+    def _update_congestion(self, job: ClusterJob) -> None:
+        roots = (root for site in self.children.values() for root in site.report.congested_roots)
+        job.congested = unite_roots(job.availability.usable_by_replica, roots)
         job.non_local -= job.congested & job.ledger.pending
 
     def _grant_chunks(self, job: ClusterJob, now: float, only_site: str | None = None) -> None:

@@ -51,6 +51,8 @@ class Report(Message):
     term_token: str = ""
     worker_term_tokens: list[str] = []
     ignored_workers: dict[str, str] = {}
+    slowdowns: dict[str, float] = {}  # Of a sub-master's slow workers. See `Slowdowns`.
+    congested_roots: list[str] = []  # See `CongestedRoots`.
 
 
 class Directive(Message):

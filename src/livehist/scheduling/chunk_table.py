@@ -61,6 +61,8 @@ class ChunkTable:
 
     def select_costly(self, chunks: BitMap, min_factor: float) -> BitMap:
         """Return those of the first `chunks` whose cost factor exceeds `min_factor`."""
+        if min_factor < 1:
+            return chunks
         if not (self._has_factors and chunks):
             return BitMap()
         indexes = _take_sample(chunks)
@@ -94,6 +96,17 @@ class ChunkTable:
         # The nearest count: rounding up would give one of two equal workers five of eight equal chunks.
         count = int(np.searchsorted(weights.cumsum(dtype=np.float64) - weights / 2, weight))
         return to_bitmap(indexes[: max(1, count)])
+
+    def divide_by_affinity(self, chunks_by_child: Mapping[str, BitMap]) -> dict[str, BitMap]:
+        """Leave each of the first chunks only to its first child in rendezvous order, which is equal in all jobs."""
+        if not len(indexes := _take_sample(BitMap().union(*chunks_by_child.values()))):
+            return {}
+        hashes = np.full((len(chunks_by_child), len(indexes)), np.inf)
+        for row, (child, chunks) in zip(hashes, chunks_by_child.items(), strict=True):
+            positions = indexes.searchsorted(own := _take_sample(chunks))[: own.searchsorted(indexes[-1], "right")]
+            row[positions] = self._hash_chunks(indexes[positions], child)
+        rows = hashes.argmin(axis=0)
+        return {child: to_bitmap(indexes[rows == row]) for row, child in enumerate(chunks_by_child)}
 
     def _hash_chunks(self, indexes: NDArray[np.uint32], child: str) -> NDArray[np.uint32]:
         return hash_pairs(self._affinity_keys[indexes & PLAN_INDEX_MASK], child)

@@ -3,15 +3,17 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from livehist.model.chunks import Chunk
 from livehist.model.job_directives import Estimate
 from livehist.model.job_events import JobEvents, WaitReason
 from livehist.model.subchunks import get_depth
 from livehist.scheduling import constants
+from livehist.scheduling.slowdowns import MIN_SLOWDOWN
 from livehist.scheduling.transfer_cost import MIN_TIMED_BYTES, compute_transfer_cost
 
+MIN_COMPARED_SAMPLES = 5  # The median of fewer says little about a single child.
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
 
 
@@ -33,12 +35,14 @@ class Estimator:
     """`estimate` is the median of recent service times, so load, costly chunks and slow children do not change it.
 
     Until the first sample it equals `prior`, which comes from the parent or from the user's previous query.
+    `prior_slowdowns` are those that children have shown in other jobs.
     """
 
     def __init__(self) -> None:
         self.estimate = self.prior = DEFAULT_ESTIMATE
         self.startup_seconds = constants.WORKER_MOVE_SECONDS
         self.partial_bytes = 0
+        self.prior_slowdowns: Mapping[str, float] = {}
         self.could_time_read = False  # No read has been timed yet, and one of its chunks is large enough for that.
         self._samples: deque[float] = deque(maxlen=constants.SAMPLE_COUNT)
         self._cross_site_waits = deque([constants.SITE_MOVE_SECONDS], constants.SAMPLE_COUNT)
@@ -98,9 +102,12 @@ class Estimator:
         seconds, weight = max(events.service_seconds, 1e-5), events.weight + events.extra_weight
         if child in self._samples_by_child:
             previous = self._samples_by_child[child][1]
-        else:  # One sample shows that a child is slow only if it spent the time waiting.
+        else:  # One sample shows that a child is slow only if it spent the time waiting, or was slow before.
             previous = (seconds - usage.cpu_seconds) / weight
-            self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
+            if child in self.prior_slowdowns:
+                previous = max(previous, self.prior_slowdowns[child] * self.estimate.seconds_per_weight)
+            else:
+                self.startup_seconds = usage.startup_seconds / max(1, min(slot_count, usage.chunk_count))
         self._samples.append(seconds / weight)
         # Waiting for a core makes a child slow only if it dominates, as when another program occupies its cores.
         elapsed_seconds = seconds + events.waiting_seconds.get(WaitReason.CONTENTION, 0.0)
@@ -124,8 +131,16 @@ class Estimator:
 
     def estimate_slowdown(self, child: str) -> float:
         """Return 1 unless the last two samples of `child` both exceed the estimate by more than their noise."""
-        slowdown = min(self._samples_by_child.get(child, (0.0,))) / self.estimate.seconds_per_weight
-        return slowdown if slowdown > constants.SLOWDOWN_FACTOR / 2 else 1.0
+        if (samples := self._samples_by_child.get(child)) is None:
+            return self.prior_slowdowns.get(child, 1.0)
+        slowdown = min(samples) / self.estimate.seconds_per_weight
+        return slowdown if slowdown > MIN_SLOWDOWN else 1.0
+
+    def compare_last_sample(self, child: str) -> float | None:
+        """Return the last sample of `child` as a multiple of the estimate, unless the job has too few samples."""
+        if len(self._samples) < MIN_COMPARED_SAMPLES:
+            return None
+        return self._samples_by_child[child][1] / self.estimate.seconds_per_weight
 
     def estimate_rate(self, child: str) -> float:
         """Return the slot seconds per weight at `child`."""

@@ -1,6 +1,7 @@
 """The costs that the leader remembers across a user's edits of an analysis."""
 
 import heapq
+import math
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field
 from operator import attrgetter, itemgetter
@@ -77,7 +78,18 @@ class CostHistory:
 
     def __init__(self) -> None:
         self._costs: LRUCache[tuple[str, str], AnalysisCosts] = LRUCache(MAX_ANALYSIS_COUNT)
-        self.read_bytes: LRUCache[Hashable, int] = LRUCache(MAX_INPUT_COUNT)  # Of the last job over each input.
+        self._read_bytes: LRUCache[Hashable, dict[str, float]] = LRUCache(MAX_INPUT_COUNT)  # Of two jobs, by ID.
 
     def get_costs(self, user: str, query_name: str) -> AnalysisCosts:
         return self._costs.setdefault((user, query_name), AnalysisCosts())
+
+    def record_read_bytes(self, input_key: Hashable, job_id: str, byte_count: float) -> None:
+        bytes_by_job = self._read_bytes.setdefault(input_key, {})
+        bytes_by_job[job_id] = byte_count
+        if len(bytes_by_job) > 2:
+            del bytes_by_job[next(iter(bytes_by_job))]
+
+    def get_other_read_bytes(self, input_key: Hashable, job_id: str) -> float:
+        """Return what the last other job over that input reads in total, or infinity without one."""
+        bytes_by_job = self._read_bytes.get(input_key, {})
+        return next((bytes_by_job[key] for key in reversed(bytes_by_job) if key != job_id), math.inf)

@@ -140,12 +140,15 @@ class Placement:
         return chunks
 
     def _place_chunks(self, chunks: BitMap) -> None:
-        """Equalize finish times with local chunks. A chunk that is local nowhere suits every candidate."""
+        """Equalize finish times with local chunks. A chunk that is local nowhere goes to a partner, if it has one."""
         stored, shared = BitMap(), BitMap()
         for candidate in self._candidates:
             shared |= stored & candidate.local
             stored |= chunks & candidate.local
-        orphaned = chunks - stored
+        if (orphaned := chunks - stored) and not self._is_cross_site:
+            for candidate, part in self._divide_among_partners(orphaned).items():
+                self._add_chunks(candidate, part)
+                orphaned -= part
         options = {}
         for candidate in self._candidates:
             self._add_chunks(candidate, (chunks & candidate.local) - shared)
@@ -206,20 +209,45 @@ class Placement:
         self, source: Candidate, earliest: Candidate, targets: list[Candidate]
     ) -> Iterator[tuple[Candidate, BitMap]]:
         """Yield (target, chunks) in order of preference: a replica, a partner, and `earliest` as a last resort."""
-        for get_chunks in (attrgetter("local"), attrgetter("nearby")):
-            options = (item for item in targets if item is not source and get_chunks(item).intersect(source.planned))
-            if target := min(options, key=self._rank_target, default=None):
-                yield target, source.planned & get_chunks(target)
-        if source.is_responsive and source.planned.issubset(self._job.congested):
+        replicas = (item for item in targets if item is not source and item.local.intersect(source.planned))
+        if target := min(replicas, key=self._rank_target, default=None):
+            yield target, source.planned & target.local
+        yield from self._iter_partner_moves(source, targets)
+        if earliest is source or not (source.is_impaired or earliest.contention < 1):
             return
-        if earliest is not source and (source.is_impaired or (self._is_cpu_bound and earliest.contention < 1)):
-            yield earliest, source.planned
-        elif (
-            earliest is not source and earliest.contention < 1
-        ):  # Costly chunks are CPU-bound, even if their job is not.
-            min_factor = constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight / self._seconds_per_weight
-            if costly := self._job.table.select_costly(source.planned, min_factor):
-                yield earliest, costly
+        # Any other reader misses its cache. Costly chunks are CPU-bound, even if their job is not.
+        job, min_factor = (
+            self._job,
+            constants.SLOWDOWN_FACTOR * self._link_seconds_per_weight / self._seconds_per_weight,
+        )
+        congested = source.planned & job.congested if source.is_responsive else BitMap()
+        chunks = job.table.select_costly(source.planned - congested, 0.0 if source.is_impaired else min_factor)
+        if chunks := chunks | job.table.select_costly(
+            congested, min_factor * max(source.slowdown, constants.SLOWDOWN_FACTOR)
+        ):
+            yield earliest, chunks
+
+    def _iter_partner_moves(self, source: Candidate, targets: list[Candidate]) -> Iterator[tuple[Candidate, BitMap]]:
+        partners = [item for item in targets if item is not source and item.nearby.intersect(source.planned)]
+        partners.sort(key=self._rank_target)
+        if (
+            partners
+            and not self._is_cross_site
+            and (self._expects_hits or source.planned.intersect(self._job.congested))
+        ):
+            chunks_by_partner = self._divide_among_partners(source.planned)
+            yield from ((item, chunks) for item in partners if (chunks := chunks_by_partner.get(item)))
+        elif partners:
+            yield partners[0], source.planned & partners[0].nearby
+
+    def _divide_among_partners(self, chunks: BitMap) -> dict[Candidate, BitMap]:
+        """A file has the same reader in all jobs, so only the first of them reads it from its source."""
+        partners = [item for item in self._targets if item.nearby.intersect(chunks)]
+        partners = [item for item in partners if not (item.is_slow or item.stalled)] or partners
+        parts = self._job.table.divide_by_affinity(
+            {item.name: (chunks & item.nearby) - item.excluded for item in partners}
+        )
+        return {item: parts[item.name] for item in partners if parts}
 
     def _move_chunks(self, source: Candidate, target: Candidate, chunks: BitMap, level: float) -> bool:
         """Move the costliest `chunks` that finish sooner at `target`, until its finish time reaches `level`."""
@@ -296,8 +324,6 @@ class Placement:
             reader_count = 1 if self._is_serving_costlier else constants.MAX_READERS_PER_STALLED_SLOT
             if self._is_cpu_bound and not source.stalled:  # Its readers mostly compute.
                 reader_count *= constants.CPU_BOUND_READER_FACTOR
-            if not job.is_short and not self._is_cross_site and job.congested.intersect(source.planned):
-                reader_count = 1  # A short job's reads wait in the same queue.
             return max(0, reader_count * source.slot_count - len(served)), min_factor
         # A busy source serves only chunks that cost it much more to process, unless it is far busier than `target`.
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)

@@ -110,6 +110,7 @@ class ReplicaBalancer:
 
     def _iter_hosts(self, index: int, site: Candidate, local: BitMap, site_rate: float) -> Iterator[_Host]:
         capacity, chunks_by_worker = self._sites[site.name].capacity, dict[str, BitMap]()
+        slowdowns = self._sites[site.name].report.slowdowns
         for root in sorted(self._chunks_by_root.keys() & capacity.members_by_root.keys()):
             members = capacity.members_by_root[root]
             if len(members) == 1 + ("" in members) and capacity.slots_by_worker.get(name := max(members)):
@@ -118,7 +119,7 @@ class ReplicaBalancer:
         yield _Host(index, local.difference(BitMap(), *chunks_by_worker.values()))
         for name, chunks in chunks_by_worker.items():
             slot_count = capacity.slots_by_worker[name]
-            rate = self.speeds.estimate_worker_rate(name, slot_count, site_rate)
+            rate = self.speeds.estimate_worker_rate(name, slot_count, site_rate * slowdowns.get(name, 1.0))
             yield _Host(index, chunks, rate * (1 + site.contention) / slot_count)
 
 

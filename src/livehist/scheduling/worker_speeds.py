@@ -41,8 +41,8 @@ class WorkerSpeeds:
     def estimate_site_rate(self, site: str, slot_count: int) -> float:
         return self._estimate_rate(self._sites.get(site), slot_count, self._job.estimator.estimate_rate(site))
 
-    def estimate_worker_rate(self, worker: str, slot_count: int, site_rate: float) -> float:
-        return self._estimate_rate(self._workers.get(worker), slot_count, site_rate)
+    def estimate_worker_rate(self, worker: str, slot_count: int, prior_rate: float) -> float:
+        return self._estimate_rate(self._workers.get(worker), slot_count, prior_rate)
 
     def _estimate_rate(self, progress: _Progress | None, slot_count: int, prior_rate: float) -> float:
         estimator, chunk_weight = self._job.estimator, self._job.table.mean_weight

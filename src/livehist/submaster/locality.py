@@ -16,6 +16,7 @@ from livehist.model.job_directives import Assignment
 from livehist.model.members import Member, select_servers
 from livehist.scheduling import constants
 from livehist.scheduling.chunk_table import hash_pairs
+from livehist.scheduling.congestion import unite_roots
 from livehist.submaster.site_job import SiteJob
 
 
@@ -48,14 +49,17 @@ class Locality:
         workers = [worker.member for worker in self.workers_by_root.get(root, {}).values()]
         return select_servers([*workers, self._submaster] if root in self._submaster.roots else workers)
 
+    def list_exclusive_roots(self, worker: Child) -> list[str]:
+        return [root for root in worker.capacity.servers_by_root if len(self.workers_by_root[root]) == 1]
+
     def compute_common_chunks(self, job: SiteJob) -> BitMap:
         """Return the chunks that every worker reads without another worker's help."""
-        return (job.unplaced - job.cross_site) | _unite_roots(
-            job, filter(self._is_served_by_submaster, self._submaster.roots)
+        return (job.unplaced - job.cross_site) | unite_roots(
+            job.chunks_by_root, filter(self._is_served_by_submaster, self._submaster.roots)
         )
 
     def compute_stored_chunks(self, job: SiteJob, worker: Child) -> BitMap:
-        return _unite_roots(job, worker.capacity.servers_by_root)
+        return unite_roots(job.chunks_by_root, worker.capacity.servers_by_root)
 
     def compute_partner_chunks(self, job: SiteJob) -> defaultdict[str, BitMap]:
         """Return, by worker, the chunks on the storage roots of which it is a partner."""
@@ -69,16 +73,19 @@ class Locality:
         return chunks_by_worker
 
     def compute_readable_chunks(self, job: SiteJob) -> BitMap:
-        return self.compute_common_chunks(job) | job.cross_site | _unite_roots(job, self.workers_by_root)
+        return self.compute_common_chunks(job) | job.cross_site | unite_roots(job.chunks_by_root, self.workers_by_root)
 
-    def compute_healthy_chunks(self, job: SiteJob, now: float) -> BitMap:
-        """Return the chunks with a replica that is not known to be slow or unresponsive."""
+    def select_duplicable_chunks(self, job: SiteJob, chunks: BitMap, now: float) -> BitMap:
+        """Return those of `chunks` with a responsive replica that is not known to be slow, or is their only one."""
         roots = [
             root
             for root, workers in self.workers_by_root.items()
-            if root not in job.slow_roots and any(worker.is_responsive(now) for worker in workers.values())
+            if any(worker.is_responsive(now) for worker in workers.values())
         ]
-        return self.compute_common_chunks(job) | job.cross_site | _unite_roots(job, roots)
+        healthy = unite_roots(job.chunks_by_root, (root for root in roots if root not in job.slow_roots))
+        slow = chunks & unite_roots(job.chunks_by_root, job.slow_roots.keys() & roots)
+        healthy.update(index for index in slow if len(job.chunks[index].file.replicas) == 1)
+        return chunks & (self.compute_common_chunks(job) | job.cross_site | healthy)
 
     def find_stalled_roots(self, job: SiteJob, overdue_by_worker: dict[str, BitMap]) -> list[str]:
         """Return the roots that delay most of their own workers, and at least two. A slow CPU delays only one."""
@@ -95,7 +102,7 @@ class Locality:
         if not job.chunk_failures.relayed:
             return BitMap()
         roots = self.workers_by_root.keys() & self._submaster.roots
-        return job.chunk_failures.relayed & BitMap(indexes) & _unite_roots(job, roots)
+        return job.chunk_failures.relayed & BitMap(indexes) & unite_roots(job.chunks_by_root, roots)
 
     def build_assignment(self, job: SiteJob, worker: Child, indexes: Iterable[int], is_relayed: bool) -> Assignment:
         """Narrow each chunk to one replica, and omit those that `worker` cannot read."""
@@ -151,7 +158,3 @@ class Locality:
 
     def _is_served_by_submaster(self, root: str) -> bool:
         return root in self._submaster.roots and root not in self.workers_by_root
-
-
-def _unite_roots(job: SiteJob, roots: Iterable[str]) -> BitMap:
-    return BitMap().union(*(job.chunks_by_root[root] for root in roots if root in job.chunks_by_root))

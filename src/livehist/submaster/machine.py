@@ -331,6 +331,8 @@ class SubmasterMachine:
         other_job_ids = self._outboxes.keys() - job_reports.keys()
         report = self.uplink.build_report(job_reports, self.packetizer.count_busy_slots(), now, other_job_ids)
         report.read_seconds_per_byte = self.packetizer.read_seconds_per_byte
+        report.slowdowns = self.packetizer.slowdowns.by_worker.copy()
+        report.congested_roots = self.packetizer.congestion.list_roots()
         return report
 
     def list_servers_by_root(self) -> dict[str, list[str]]:

@@ -1,7 +1,6 @@
 """The part of a sub-master that assigns packets to its workers."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -19,9 +18,10 @@ from livehist.model.members import Member
 from livehist.model.queries import FailureKind
 from livehist.scheduling import constants
 from livehist.scheduling.candidate import Candidate
-from livehist.scheduling.congestion import CongestedRoots
+from livehist.scheduling.congestion import CongestedRoots, unite_roots
 from livehist.scheduling.packets import PacketScheduler
 from livehist.scheduling.planner import Planner, build_candidate
+from livehist.scheduling.slowdowns import Slowdowns
 from livehist.scheduling.transfer_cost import combine_read_times
 from livehist.submaster.locality import Locality
 from livehist.submaster.output_collector import OutputCollector
@@ -39,6 +39,8 @@ class Packetizer(OutputCollector):
         super().__init__(member.address, member.incarnation)
         self.locality = Locality(member)
         self.lease_deadline = -math.inf
+        self.slowdowns = Slowdowns()
+        self.congestion = CongestedRoots()
         self._uplink = uplink
         self._packets: PacketScheduler[SiteJob] = PacketScheduler()
         self._planner: Planner[SiteJob] = Planner(is_cross_site=False)
@@ -46,9 +48,7 @@ class Packetizer(OutputCollector):
         self._job_ids_to_report: dict[str, None] = {}
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
         self._failure_events: list[JobEvents] = []
-        self._starved_workers: set[str] = set()
         self._idle_slot_count = 0  # As of the last tick.
-        self._congestion = CongestedRoots()
         self._step_locations = StepLocations()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
@@ -69,6 +69,7 @@ class Packetizer(OutputCollector):
         """Apply the master's grants, estimate and recall."""
         if job_directive.job is not None and job_id not in self.jobs:
             self.jobs[job_id] = SiteJob(job_directive.job)
+            self.jobs[job_id].estimator.prior_slowdowns = self.slowdowns.by_worker
         if (job := self.jobs.get(job_id)) is None:
             return
         job.priority = self._priority_by_job_id.get(job_id, job.priority)
@@ -111,7 +112,8 @@ class Packetizer(OutputCollector):
 
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
-        self._find_starved_workers()
+        self.slowdowns.update_values({name: item.report.cpu_slowdown for name, item in self.children.items()}, now)
+        self.congestion.expire_roots(now)
         self.read_seconds_per_byte = combine_read_times(
             item.report.read_seconds_per_byte for item in self.children.values()
         )
@@ -147,6 +149,8 @@ class Packetizer(OutputCollector):
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
             job.factor_deadline = now + constants.PACKET_SECONDS
         job.estimator.add_sample(worker.name, worker.slot_count, events, self.read_seconds_per_byte)
+        if events.weight and (slowdown := job.estimator.compare_last_sample(worker.name)) is not None:
+            self.slowdowns.record_sample(worker.name, slowdown, now)
         if job.apply_cost_factors(worker.name, events.cost_factors):
             self._planner.request_plan(job, now)
         if events.startup_error:
@@ -193,15 +197,19 @@ class Packetizer(OutputCollector):
         return bool(worker.slot_count) and not describe_mismatch(worker.member.profile, job.spec.profile)
 
     def _reconcile(self, child: Child, job: SiteJob, job_report: JobReport, now: float) -> None:
-        pending_count = len(job.ledger.pending)
+        pending_count, previous = len(job.ledger.pending), job.get_backlog(child.name)
         super()._reconcile(child, job, job_report, now)
         self._packets.update_queue(job, child.name)
         if len(job.ledger.pending) > pending_count:
             self._requeued_jobs.append(job)
-        if job.get_backlog(child.name).waiting and job.is_short:
+        backlog = job.get_backlog(child.name)
+        if backlog.waiting and job.is_short:
             self._planner.request_plan(job, now)
-        if not job.get_backlog(child.name).overdue.issubset(job.overdue):
+        if not backlog.overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
+        # A duplicate may win before such a run gives a sample. A long job's run may only have been suspended.
+        if backlog.overdue and job.is_short and backlog.overdue - previous.overdue - job.non_local - job.unplaced:
+            self.slowdowns.record_sample(child.name, constants.STARVED_SLOWDOWN, now)
 
     def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
         self.locality.remove_worker(child)
@@ -226,6 +234,7 @@ class Packetizer(OutputCollector):
                 self._failure_events.append(JobEvents(job.spec.id, has_lost_attempt=True))
         super()._remove_child(child)
         self._packets.remove_worker(child.name)
+        self.slowdowns.remove_worker(child.name)
         for job in self.jobs.values():
             job.startup_failures.remove_worker(child.name)
 
@@ -256,10 +265,9 @@ class Packetizer(OutputCollector):
     def _plan_exclusive_roots(self, job: SiteJob, indexes_by_root: dict[str, list[int]]) -> None:
         """Let the chunks on a single worker's disk start before the job is next planned."""
         for root, indexes in indexes_by_root.items():
-            if len(workers := self.locality.workers_by_root.get(root, {})) == 1 and self._starved_workers.isdisjoint(
-                workers
-            ):
-                job.planned[next(iter(workers))] |= BitMap(indexes) - job.chunk_failures.chunks
+            workers = self.locality.workers_by_root.get(root, {})
+            if len(workers) == 1 and not self.slowdowns.is_slow(name := next(iter(workers))):
+                job.planned[name] |= BitMap(indexes) - job.chunk_failures.chunks
 
     def _plan_job(self, job: SiteJob, now: float) -> None:
         if not (job.ledger.owned or job.ledger.holders or job.slow_roots):
@@ -277,17 +285,21 @@ class Packetizer(OutputCollector):
         job.slow_roots = {root: deadline for root, deadline in job.slow_roots.items() if now < deadline}
         for root in self.locality.find_stalled_roots(job, overdue_by_worker):
             self._classify_root(job, root, True, now)
-        waiting = job.compute_waiting()
-        self._congestion.record_waiting(waiting, job.chunks_by_root, job.chunks_by_root, now)
-        job.congested = self._congestion.select_chunks(job.chunks_by_root, now)
+        if waiting := job.compute_waiting():
+            self.congestion.add_roots(
+                (root for root, item in job.chunks_by_root.items() if item.intersect(waiting)), now
+            )
+        for name in filter(self.slowdowns.is_slow, self.slowdowns.by_worker if job.fits_column_cache else ()):
+            self.congestion.add_roots(self.locality.list_exclusive_roots(self.children[name]), now)
+        job.congested = unite_roots(job.chunks_by_root, self.congestion.list_roots())
         candidates = self._build_candidates(job, now)
         # A chunk that started before its recall stays at the site, so it may need a duplicate here.
         readable = job.ledger.owned - (job.returning - waiting) - job.reserved
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
         for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:
-            # Another partner would wait for the same source at the other site.
-            if chunks := (chunks & self.locality.compute_healthy_chunks(job, now)) - (job.cross_site & waiting):
+            # Another site may have a healthy replica. Another partner would wait for the same source at the other site.
+            if chunks := self.locality.select_duplicable_chunks(job, chunks, now) - (job.cross_site & waiting):
                 job.issued_at = now
                 self._send_packet(self.children[name], job, list(chunks), is_speculative=True)
                 overdue -= chunks
@@ -313,19 +325,14 @@ class Packetizer(OutputCollector):
             candidate.local -= candidate.excluded
         return candidates
 
-    def _find_starved_workers(self) -> None:
-        slowdowns = {name: worker.report.cpu_slowdown for name, worker in self.children.items()}
-        median = statistics.median_low(slowdowns.values() or [1.0])
-        limit = max(constants.SLOWDOWN_FACTOR * median, constants.STARVED_SLOWDOWN)
-        self._starved_workers = {name for name, slowdown in slowdowns.items() if slowdown > limit}
-
     def _should_only_serve(self, job: SiteJob, candidate: Candidate) -> bool:
-        """Return whether a starved worker would spend less time on serving its chunks than on processing them."""
-        if candidate.name not in self._starved_workers or job.chunk_failures.chunks:  # It may be the only reader.
+        """Return whether a slow worker would spend less time on serving its chunks than on processing them."""
+        if not self.slowdowns.is_slow(candidate.name) or job.chunk_failures.chunks:  # It may be the only reader.
             return False
         weight, estimate = job.table.sum_weights(candidate.local & job.ledger.owned), job.estimator.estimate
         excess_seconds = weight * (estimate.transfer_seconds_per_weight - estimate.seconds_per_weight)
-        return excess_seconds < constants.WORKER_MOVE_SECONDS
+        is_starved = self.slowdowns.by_worker[candidate.name] > constants.STARVED_SLOWDOWN
+        return job.fits_column_cache or (is_starved and excess_seconds < constants.WORKER_MOVE_SECONDS)
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:
         """Return the chunks of a slow root that have other replicas. The master grants them without it."""

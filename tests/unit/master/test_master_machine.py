@@ -146,7 +146,7 @@ def test_data_is_popular_from_its_second_query_if_it_fits_in_the_column_caches(r
     report_queue(site, now=0.1, chunk_bytes=read_bytes)
     site.send_report(JobReport(finished=site.assigned), now=0.2)
     machine.end_job("job")
-    edit = ClusterJob(job.spec, BitMap(), Usage())
+    edit = ClusterJob(replace(job.spec, id="edit"), BitMap(), Usage())
     edit.set_plan(job.plan)
     machine.start_job(edit, now=0.3)
     assert (job.fits_column_cache, edit.fits_column_cache) == (False, expected)
