@@ -278,7 +278,8 @@ def _place_files(workload, workers, rng):
         replicas = (worker.name,)
         if rng.random() < workload.replica_fraction:
             replicas += (rng.choice([other.name for other in workers if other.site != worker.site]),)
-        files.append(FileRecord(f"{index}.root", "Events", 1, EVENTS_PER_FILE, b"", (0, EVENTS_PER_FILE), replicas))
+        name, boundaries = f"{index}.root", (0, EVENTS_PER_FILE)
+        files.append(FileRecord(name, "Events", 1, EVENTS_PER_FILE, name.encode(), boundaries, replicas))
     return files
 
 

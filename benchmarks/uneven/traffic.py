@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import livehist
+from benchmarks.fault_injection import throttle_machine
 from benchmarks.processes import call_in_all, start_analyst
 from benchmarks.uneven.arrivals import ANALYSIS_WEIGHTS, ANALYST_COUNT, plan_arrivals, plan_datasets
 from benchmarks.uneven.layout import Layout
@@ -24,9 +25,9 @@ from benchmarks.uneven.queries import (
     add_cluster_arguments,
     describe_usage,
     import_libraries,
-    open_cluster,
     register_files,
     run_arrivals,
+    start_local_cluster,
 )
 
 SMALL_TRIAL_FILE_COUNT = 30
@@ -44,6 +45,7 @@ def parse_arguments(argv):
     parser.add_argument("--analysts", type=int, default=ANALYST_COUNT, help="besides the one who submits the burst")
     parser.add_argument("--timeline", action="store_true", help="also print where the workers' time went")
     parser.add_argument("--slowest", type=int, default=0, help="trials and scans whose timeline and usage to print")
+    parser.add_argument("--slow-holder", type=float, metavar="SPEED", help="with --local: throttle the fullest worker")
     parser.add_argument("--list", action="store_true", help="print every query")
     return parser.parse_args(argv)
 
@@ -120,13 +122,24 @@ def print_waiting(admin, results):
             print(f"The slowest took {slowest.seconds:.2f} s:\n{breakdowns[slowest.query_id]}\n")
 
 
+def throttle_fullest_worker(layout, worker_pids, speed):
+    """Return a context manager that slows the local worker with the most unreplicated files."""
+    plans = map(layout.plan_file, range(layout.file_count))
+    [(index, _)] = Counter(plan.workers[0] for plan in plans if len(plan.workers) == 1).most_common(1)
+    return throttle_machine(worker_pids[index], speed)
+
+
 def main(argv=None):
     arguments = parse_arguments(argv)
     layout = Layout.from_arguments(arguments)
     datasets = plan_datasets(layout, arguments.min_replicas)
     arrivals = plan_arrivals(layout.seed, datasets, arguments.rate, arguments.seconds, arguments.analysts)
     users = sorted({arrival.user for arrival in arrivals})
-    with open_cluster(arguments.local, layout) as settings, contextlib.ExitStack() as resources:
+    with contextlib.ExitStack() as resources:
+        settings, nodes = (
+            resources.enter_context(start_local_cluster(arguments.local, layout)) if arguments.local else ({}, [])
+        )
+        worker_pids = [pid for role, pid in nodes if role == "worker"]
         admin = resources.enter_context(livehist.connect(**settings))
         with ThreadPoolExecutor(8) as threads:
             list(threads.map(lambda name: register_files(admin, name, datasets[name]), datasets))
@@ -135,6 +148,8 @@ def main(argv=None):
             user: resources.enter_context(start_analyst(admin, settings, user)) for user in users + neighbor_users
         }
         call_in_all(processes.values(), import_libraries)
+        if arguments.slow_holder:
+            resources.enter_context(throttle_fullest_worker(layout, worker_pids, arguments.slow_holder))
         start_at = time.time() + START_DELAY_SECONDS
         print(f"{len(arrivals)} queries of {len(users)} processes start at Unix time {start_at:.0f}", flush=True)
         usage_report = report_worker_usage(admin, arguments.seconds) if arguments.timeline else contextlib.nullcontext()

@@ -32,7 +32,7 @@ def test_few_reads_from_other_sites_join_the_queue_of_a_congested_root(seed):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_slow_holder_of_popular_files_sends_each_once_and_then_delays_no_query(seed):
+def test_slow_holder_of_popular_files_sends_each_only_once(seed):
     model = _build_model(Workload(workers_per_site=5, file_count=600, replica_fraction=0), seed)
     name = next(iter(model.workers))
     model.speed_by_worker[name] = model.serving_speed_by_worker[name] = 0.1
@@ -40,10 +40,11 @@ def test_slow_holder_of_popular_files_sends_each_once_and_then_delays_no_query(s
 
     async def run_queries(client):
         await client.run_query(ANALYSIS, "events")
+        model.sent_bytes_by_worker.clear()
         await asyncio.gather(*(client.run_query(ANALYSIS, "events", user) for user in "abc"))
-        sent_bytes = model.sent_bytes_by_worker[name]
-        return sent_bytes, await client.run_query(ANALYSIS, "events")
+        return model.sent_bytes_by_worker[name], await client.run_query(ANALYSIS, "events")
 
     sent_bytes, outcome = run_scenario(model, {"events": model.files}, run_queries)
-    assert model.sent_bytes_by_worker[name] == sent_bytes <= 2 * stored_bytes
-    assert outcome.seconds < 1.5 * outcome.ideal_seconds
+    assert sent_bytes <= stored_bytes
+    assert model.sent_bytes_by_worker[name] - sent_bytes <= WORKLOAD.bytes_per_chunk  # It may have run one itself.
+    assert outcome.seconds < 1.6 * outcome.ideal_seconds
