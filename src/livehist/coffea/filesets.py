@@ -67,6 +67,12 @@ def _join_problems(problems: list[str]) -> str:
     return "\n".join(truncate_problems(problems, MAX_REPORTED_PROBLEMS))
 
 
+def is_skipped_file(dataset: str, name: str, skipped_files: Iterable[str]) -> bool:
+    """Return whether one of the messages `Fileset.skipped_files` reports the file `name` as unreadable."""
+    prefixes = tuple(f"data set {dataset}: {name}{suffix}" for suffix in (": ", " in storage root "))
+    return any(text.startswith(prefixes) for text in skipped_files)
+
+
 def _group_work_items(items: list[WorkItem]) -> dict[str, DatasetSpec]:
     if not items or not all(isinstance(item, WorkItem) for item in items):
         raise InvalidRequestError("fileset must be a mapping, the path of a JSON file, or work items from preprocess")

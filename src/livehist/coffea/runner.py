@@ -12,7 +12,7 @@ from coffea.processor.executor import WorkItem
 
 from livehist.coffea.adapter import ProcessorAnalysis
 from livehist.coffea.errors import ExceptionClasses, MissingTreeError, is_caused_by, rebuild_cause
-from livehist.coffea.filesets import Fileset
+from livehist.coffea.filesets import Fileset, is_skipped_file
 from livehist.coffea.query import ProcessorQuery
 from livehist.errors import (
     IncompleteResultError,
@@ -44,16 +44,24 @@ ReportView = Callable[[View], None]
 
 
 def _check_resumed_files(query: "Query", inputs: Fileset) -> None:
-    """A resumed query keeps its files. Either side may lack some if its scan has skipped them or ended early."""
-    is_query_partial = bool(query.last_info.skipped_files) or query.last_info.options.max_events is not None
-    for dataset, files in query.list_files().items():
+    """A resumed query keeps its files. Either side may lack only those that its own scan has reported as skipped."""
+    files_by_dataset, info = query.list_files(), query.last_info
+    for dataset in info.datasets:
+        resolved = inputs.resolved[dataset.name]
         old, new = (
-            {(file.name, file.tree, file.fingerprint) for file in items}
-            for items in (files, inputs.resolved[dataset].files)
+            {(file.name, file.tree, file.fingerprint) for file in files}
+            for files in (files_by_dataset[dataset.name], resolved.files)
         )
-        if changes := (set() if inputs.skipped_files else old - new) | (set() if is_query_partial else new - old):
+        changes = [
+            f"file {name}"
+            for files, problems in ((old - new, inputs.skipped_files), (new - old, info.skipped_files))
+            for name, *_ in sorted(files)
+            if not is_skipped_file(dataset.name, name, problems)
+        ]
+        changes += ["a file"] if resolved.resolution.unopened_file_count != dataset.unopened_file_count else []
+        if changes:
             raise InvalidRequestError(
-                f"file {min(changes)[0]} of data set {dataset!r} was added, removed or changed since query {query.id}; "
+                f"{changes[0]} of data set {dataset.name!r} was added, removed or changed since query {query.id}; "
                 "resume with the original fileset, or submit a new query"
             )
 
@@ -180,8 +188,10 @@ class Runner:
     ) -> ProcessorQuery:
         """Process what a query of `fileset` lacks with a corrected processor, as `Query.resume(analysis=...)` does."""
         query = self.get_query(query_id, processor_instance)
-        (inputs := Fileset.parse(fileset, treename)).scan_files(self.executor, self._skipped_classes)
-        metadata = {item.name: item.metadata for item in query.query.last_info.datasets}
+        info, inputs = query.query.last_info, Fileset.parse(fileset, treename)
+        has_ended_early = any(item.unopened_file_count for item in info.datasets)
+        inputs.scan_files(self.executor, self._skipped_classes, info.options.max_events if has_ended_early else None)
+        metadata = {item.name: item.metadata for item in info.datasets}
         for name in metadata.keys() | inputs.resolved.keys():
             if name not in metadata or name not in inputs.resolved or not inputs.has_metadata(name, metadata[name]):
                 raise InvalidRequestError(f"data set {name!r} or its metadata differs from that of query {query_id}")

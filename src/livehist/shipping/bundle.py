@@ -30,7 +30,7 @@ from livehist.shipping.computed_lookups import (
 )
 from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
-from livehist.shipping.explicit_settings import ScriptCalls
+from livehist.shipping.explicit_settings import ScriptCalls, list_script_namespaces
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.shipping.generator_seeds import compute_generator_digests
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
@@ -95,12 +95,13 @@ def build_bundle(
     variables |= encode_variables(defaults)
     withheld_names = os.environ.keys() - environment.keys() - defaults.keys()
     overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
-    shipped_analysis, settings = analysis, list_explicit_settings()
+    scripts = list_script_namespaces(pickler.functions)
+    shipped_analysis, settings = analysis, list_explicit_settings(scripts)
     changes, data_texts = ModuleChanges({}, {}, [], [], {}), _list_data_texts(pickler)
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, file_pieces = bundle_files
-        configured_names = list_configured_packages(settings, pickler, collector.list_libraries())
+        configured_names = list_configured_packages(settings, scripts, pickler, collector.list_libraries())
         if new_names := [name for name in configured_names if name not in forced_names]:
             forced_names += tuple(new_names)
             continue
@@ -110,7 +111,7 @@ def build_bundle(
         module_names = changes.expected_import.module_names
         parts = list_reachable_objects([*changes.used_values.values()])
         functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]
-        add_library_settings(changes, collector.list_libraries(), functions)
+        add_library_settings(changes, scripts, collector.list_libraries(), functions)
         subclasses = list_subclasses(functions, [*pickler.objects.values(), *parts], module_names)
         changes = changes._replace(subclasses=subclasses)
         has_new_values = (
@@ -120,7 +121,10 @@ def build_bundle(
             break
         pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
     check_script_lookups(functions)
-    directories, script_calls = list_client_directories(bundle_files), ScriptCalls(settings, pickler, module_names)
+    directories, script_calls = (
+        list_client_directories(bundle_files),
+        ScriptCalls(settings, scripts, pickler, module_names),
+    )
     caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
     strings, final_pickler = pickler.strings | changes.absolute_paths, pickler
     if caches:
@@ -165,7 +169,7 @@ def build_bundle(
         b"" if "TZ" in environment else read_time_zone(),
         set_orders,
         changes.set_orders,
-        encode_call_settings(script_calls),
+        encode_call_settings(script_calls, collector.list_libraries()),
         compute_generator_digests(script_calls),
         has_arguments(),
         read_file_times(paths, [*encoded_strings, *sources.values()]),

@@ -41,7 +41,7 @@ def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleTy
 
 
 def list_configured_packages(
-    settings: Iterable[Setting], pickler: AnalysisPickler, libraries: Container[str]
+    settings: Iterable[Setting], namespaces: list[dict[str, Any]], pickler: AnalysisPickler, libraries: Container[str]
 ) -> list[str]:
     """Return those of `libraries` to which the script makes a call that modifies them, and discards its result."""
     analysis_scopes, names = {function.__qualname__ for function in pickler.functions}, set()
@@ -49,7 +49,7 @@ def list_configured_packages(
         if not setting.is_statement or setting.scope in analysis_scopes:
             continue
         with suppress(AttributeError):
-            function, owner = resolve_callee(setting)
+            function, owner = resolve_callee(setting, namespaces)
             name = str(function.__module__).partition(".")[0]
             is_shared = name in {*_PRELOADED_NAMES, *_OUTPUT_NAMES, *get_profile(), *sys.stdlib_module_names}
             if type(function) is not FunctionType or name not in libraries or is_shared:

@@ -5,7 +5,7 @@ import builtins
 import random
 import sys
 import traceback
-from collections.abc import Callable, Collection, Container, Iterable, Iterator
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from inspect import getattr_static
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
@@ -70,10 +70,26 @@ def get_script_namespace() -> dict[str, Any]:
     return vars(sys.modules["__main__"])
 
 
-def resolve_callee(call: Setting) -> tuple[Any, Any]:
+def _is_script_namespace(namespace: Mapping[str, Any]) -> bool:
+    """Return whether `namespace` has the globals of a local file that was run instead of imported, as by `runpy`."""
+    name, path = str(namespace.get("__name__")), namespace.get("__file__")
+    is_imported = namespace.get("__spec__") and getattr(sys.modules.get(name), "__dict__", None) is namespace
+    return bool(path) and is_local_path(name, str(path)) and (name == "__main__" or not is_imported)
+
+
+def list_script_namespaces(functions: Iterable[FunctionType]) -> list[dict[str, Any]]:
+    """Return the globals of the script, and of the other scripts that are running or have defined `functions`."""
+    namespaces = [frame.f_globals for frame, _ in traceback.walk_stack(sys._getframe())]
+    namespaces += [function.__globals__ for function in functions]
+    return list(
+        {id(item): item for item in (get_script_namespace(), *filter(_is_script_namespace, namespaces))}.values()
+    )
+
+
+def resolve_callee(call: Setting, namespaces: Iterable[dict[str, Any]]) -> tuple[Any, Any]:
     """Return the callee and the object of which it is an attribute. Raises `AttributeError` if that is local."""
     root_name, *names = filter(None, [*call.owner.split("."), call.name])
-    scopes = get_script_namespace(), vars(builtins), sys.modules
+    scopes = *namespaces, vars(builtins), sys.modules
     if (scope := next((scope for scope in scopes if root_name in scope), None)) is None:
         raise AttributeError(root_name)
     owner, value = None, scope[root_name]
@@ -107,9 +123,17 @@ class ScriptCalls:
     Each item of `code` has its globals. The callee of a method of a local variable is known only by its name.
     """
 
-    def __init__(self, settings: Iterable[Setting], pickler: AnalysisPickler, module_names: Collection[str]) -> None:
-        namespace, shipped_types = get_script_namespace(), {ModuleType, *map(type, pickler.objects.values())}
-        scopes = {function.__qualname__ for function in pickler.functions if function.__module__ == "__main__"}
+    def __init__(
+        self,
+        settings: Iterable[Setting],
+        namespaces: list[dict[str, Any]],
+        pickler: AnalysisPickler,
+        module_names: Collection[str],
+    ) -> None:
+        namespace = {name: value for item in reversed(namespaces) for name, value in item.items()}
+        script_names = {"__main__", *(item.get("__name__") for item in namespaces)}
+        shipped_types = {ModuleType, *map(type, pickler.objects.values())}
+        scopes = {function.__qualname__ for function in pickler.functions if function.__module__ in script_names}
         self.settings = [
             setting
             for setting in settings
@@ -119,7 +143,7 @@ class ScriptCalls:
         self._values = [*pickler.objects.values(), *namespace.values()]
         self._values += [value for name in module_names for _, value in iter_variables(name)]
         classes = (
-            item for item in namespace.values() if issubclass(type(item), type) and item.__module__ == "__main__"
+            item for item in namespace.values() if issubclass(type(item), type) and item.__module__ in script_names
         )
         self._values += [
             item.__func__ if isinstance(item, classmethod | staticmethod) else item
@@ -131,10 +155,10 @@ class ScriptCalls:
         for function in filter(self._is_setter, self._values):
             self._functions_by_name.setdefault(function.__name__, []).append(function)
         self.code: dict[CodeType, dict[str, Any]] = {}
-        self._add_script_calls()
+        self._add_script_calls(namespaces)
         for frame, _ in traceback.walk_stack(None):  # The submission may be in a module's function.
             name = str(frame.f_globals.get("__name__"))
-            if name != "__main__" and is_local_path(name, frame.f_code.co_filename):
+            if name not in script_names and is_local_path(name, frame.f_code.co_filename):
                 self._add_code(frame.f_code, frame.f_globals)
 
     def has_call(self, module: ModuleType, *names: str) -> bool:
@@ -168,10 +192,10 @@ class ScriptCalls:
         """A call of `process`, or of a processor, is a trial call."""
         return is_user_function(value, self._module_names) and value.__name__ not in ("process", "__call__")
 
-    def _add_script_calls(self) -> None:
+    def _add_script_calls(self, namespaces: list[dict[str, Any]]) -> None:
         for call in (setting for setting in self.settings if setting.is_call):
             try:
-                self._callees.append(resolve_callee(call))
+                self._callees.append(resolve_callee(call, namespaces))
             except AttributeError:
                 self._add_functions(self._functions_by_name.get(call.name, []))
         self._add_functions([callee for callee, _ in self._callees])

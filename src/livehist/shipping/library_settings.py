@@ -6,6 +6,7 @@ import linecache
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Container, Iterator, Mapping
 from contextlib import suppress
 from inspect import getattr_static
@@ -15,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options
-from livehist.shipping.explicit_settings import Setting, get_script_namespace, iter_settings
+from livehist.shipping.explicit_settings import Setting, iter_settings
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
@@ -39,7 +40,7 @@ class _Target(NamedTuple):
 
 
 class _Statements(NamedTuple):
-    """What a source assigns, the dotted names that its imports bind, and the arguments of its `%run` commands.
+    """What a source assigns, the dotted names that its imports bind, and the files that it runs, as with `%run`.
 
     `aliases` are the dotted names that it assigns to plain ones.
     """
@@ -106,6 +107,9 @@ def _parse_statements(source: str) -> _Statements:
                     statements.settings.update(nested.settings)
                     statements.imports.update(nested.imports)
                     statements.aliases.update(nested.aliases)
+            case ast.Call(func=ast.Name(id="exec" | "run_path") | ast.Attribute(attr="run_path"), args=[script, *_]):
+                texts = [str(item.value) for item in ast.walk(script) if isinstance(item, ast.Constant)]
+                statements.script_paths.extend(text for text in texts if text.endswith(".py"))
             case ast.Import(names=aliases):
                 for alias in aliases:
                     statements.imported_names.append(names := tuple(alias.name.split(".")))
@@ -139,17 +143,19 @@ def _resolve_names(value: Any, names: tuple[str, ...]) -> tuple[Variable | None,
     return Variable(path[0], ".".join(path[1:])) if path else None, value
 
 
-def _iter_setup_namespaces(shipped_names: Container[str]) -> Iterator[Mapping[str, Any]]:
-    """Yield the globals of the script, and of the local modules that it imports and the analysis does not."""
-    namespaces = [get_script_namespace()]
+def _list_setup_namespaces(scripts: list[dict[str, Any]], shipped_names: Container[str]) -> list[dict[str, Any]]:
+    """Return the globals of the local modules that are running or that `scripts` import, and that are not shipped."""
+    namespaces = scripts.copy()
+    running_names = {str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(None)}
     for namespace in namespaces:  # Grows by the imported modules.
-        yield namespace
         imports = (names for statements in _iter_statements(namespace) for names in statements.imported_names)
-        for name in sorted({".".join(names[:length]) for names in imports for length in range(1, len(names) + 1)}):
+        module_names = {".".join(names[:length]) for names in imports for length in range(1, len(names) + 1)}
+        for name in sorted(module_names | running_names):
             members = getattr(sys.modules.get(name), "__dict__", {})
             path = str(members.get("__file__"))
             is_setup_module = name not in shipped_names and path.endswith(".py") and is_local_path(name, path)
             namespaces += [members] if is_setup_module and all(members is not item for item in namespaces) else []
+    return namespaces[len(scripts) :]
 
 
 def _iter_assignments(namespace: Mapping[str, Any]) -> Iterator[tuple[Variable, Any, _Target]]:
@@ -178,7 +184,7 @@ def _iter_assignments(namespace: Mapping[str, Any]) -> Iterator[tuple[Variable, 
                 yield variable, value, target
 
 
-def _is_literal(value: Any) -> bool:
+def is_literal(value: Any) -> bool:
     with suppress(SyntaxError, ValueError), _PARSER_LOCK:
         return type(literal := ast.literal_eval(repr(value))) is type(value) and bool(literal == value)
     return False
@@ -192,20 +198,21 @@ def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> Conta
     return ContainerItems(dict(container) if isinstance(container, Mapping) else container, True)
 
 
-def add_library_settings(changes: ModuleChanges, libraries: Container[str], functions: list[FunctionType]) -> None:
+def add_library_settings(
+    changes: ModuleChanges, scripts: list[dict[str, Any]], libraries: Container[str], functions: list[FunctionType]
+) -> None:
     """Add the assignments to `libraries`, and those to the standard library that one of `functions` names.
 
     One in an unshipped module counts if it is a literal, or if one of the analysis's `functions` names it.
     """
     used_names = {name for function in functions for name in list_code_names(function.__code__)}
     behavior = getattr(sys.modules.get("awkward"), "behavior", None)  # It is shipped by itself.
-    script_namespace, *namespaces = _iter_setup_namespaces(changes.expected_import.module_names)
-    assignments = list(_iter_assignments(script_namespace))
+    assignments = [assignment for namespace in scripts for assignment in _iter_assignments(namespace)]
     assignments += [
         (variable, value, target)
-        for namespace in namespaces
+        for namespace in _list_setup_namespaces(scripts, changes.expected_import.module_names)
         for variable, value, target in _iter_assignments(namespace)
-        if _is_literal(value) or variable.path.rpartition(".")[2] in used_names
+        if is_literal(value) or variable.path.rpartition(".")[2] in used_names
     ]
     for variable, value, target in assignments:
         package = variable.module_name.partition(".")[0]
@@ -218,7 +225,7 @@ def add_library_settings(changes: ModuleChanges, libraries: Container[str], func
         previous = changes.values.get(variable)
         if target.is_container and not isinstance(value, Mapping | list | set | np.ndarray):
             continue  # Such as the module in `np.append(...)`.
-        if _is_literal(value):
+        if is_literal(value):
             changes.constants.setdefault(variable.module_name, {})[variable.path] = repr(value)
         elif not target.is_container or isinstance(value, np.ndarray):
             changes.module_names.append(variable.module_name)
@@ -232,8 +239,8 @@ def list_pandas_options(libraries: Container[str]) -> dict[str, str]:
     """Return the literal of each changed option. Those for display count only if the analysis names pandas."""
     ignored_prefixes = ("plotting.",) if "pandas" in libraries else ("display.", "plotting.", "styler.")
     options = get_changed_options().items()
-    return {key: repr(value) for key, value in options if _is_literal(value) and not key.startswith(ignored_prefixes)}
+    return {key: repr(value) for key, value in options if is_literal(value) and not key.startswith(ignored_prefixes)}
 
 
-def list_explicit_settings() -> set[Setting]:
-    return {item for statements in _iter_statements(get_script_namespace()) for item in statements.settings}
+def list_explicit_settings(scripts: list[dict[str, Any]]) -> set[Setting]:
+    return {item for script in scripts for statements in _iter_statements(script) for item in statements.settings}

@@ -55,7 +55,7 @@ from livehist.shipping.reference_import import (
 from livehist.shipping.set_literals import SetLayout, read_module_layouts
 from livehist.shipping.temporary_files import read_changed_files
 from livehist.shipping.value_digests import compute_digest, is_unusable_connection
-from livehist.shipping.withheld_values import WithheldValue
+from livehist.shipping.withheld_values import WithheldValue, get_type_path
 
 _MIN_SECRET_LENGTH = 6
 _SECRET_OPTION = r"(?i)\0--?[\w-]*(?:auth(?!or)|authori[sz]|passw|secret|token(?!i[sz]))[\w-]*[=\0]([^\0-][^\0]*)"
@@ -217,7 +217,7 @@ def _select_value(
         return (WithheldValue(str(variable)),) * len(value)
     if variable.path.endswith(".__kwdefaults__"):
         return dict.fromkeys(value, WithheldValue(str(variable)))
-    return WithheldValue(str(variable))
+    return WithheldValue(str(variable), get_type_path(value))
 
 
 def _list_secret_arguments() -> list[bytes]:

@@ -2,11 +2,12 @@
 
 import ast
 import decimal
+import enum
 import os
 import re
 import sys
 import warnings
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from livehist.shipping.explicit_settings import ScriptCalls, get_script_namespace
+from livehist.shipping.library_settings import is_literal
 from livehist.shipping.local_modules import is_local_path
 
 _DEFAULT_ERROR_MODES = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
@@ -52,8 +54,22 @@ def _list_warning_filters() -> list[tuple[str, str, str, str, int]]:
     ]
 
 
-def encode_call_settings(calls: ScriptCalls) -> str:
-    """Return a literal of the settings of numpy, `decimal` and `warnings` that are not the defaults."""
+def _list_plot_settings() -> dict[str, Any]:
+    """Return the changed `rcParams`, except the backend. matplotlib parses the text of those without a literal."""
+    if (matplotlib := sys.modules.get("matplotlib")) is None:
+        return {}
+    values, defaults = dict(dict.items(matplotlib.rcParams)), dict(dict.items(matplotlib.rcParamsDefault))
+    changes = {key: value for key, value in values.items() if key != "backend" and value != defaults.get(key)}
+    changes = {key: value.value if isinstance(value, enum.Enum) else value for key, value in changes.items()}
+    return {
+        key: value if is_literal(value) else repr(value)
+        for key, value in changes.items()
+        if is_literal(value) or key == "axes.prop_cycle"
+    }
+
+
+def encode_call_settings(calls: ScriptCalls, libraries: Container[str]) -> str:
+    """Return a literal of the settings of numpy, `decimal`, `warnings` and matplotlib that are not the defaults."""
     modes, options, context = np.geterr(), dict(np.get_printoptions()), decimal.getcontext()
     has_error_filter = any(item[0] == "error" for item in warnings.filters)
     settings = {
@@ -68,6 +84,7 @@ def encode_call_settings(calls: ScriptCalls) -> str:
             for key in ("prec", "rounding")
             if getattr(context, key) != getattr(decimal.DefaultContext, key)
         },
+        "plotting": _list_plot_settings() if "matplotlib" in libraries else {},
         # A test runner or the option -W also turns warnings into errors, but not for the analysis's sake.
         "warnings": _list_warning_filters()
         if has_error_filter and calls.has_call(warnings, "simplefilter", "filterwarnings")
@@ -81,6 +98,17 @@ def raises_warnings(literal: str) -> bool:
 
 
 @contextmanager
+def _apply_plot_settings(values: Mapping[str, Any]) -> Iterator[None]:
+    import matplotlib
+
+    with matplotlib.rc_context():
+        for key, value in values.items():
+            with suppress(KeyError, ValueError):  # The worker's version of matplotlib lacks the setting.
+                matplotlib.rcParams[key] = value  # type: ignore[index]
+        yield
+
+
+@contextmanager
 def apply_call_settings(literal: str) -> Iterator[None]:
     """They apply only to the analysis, and not to the merging of its outputs."""
     settings = ast.literal_eval(literal)
@@ -88,6 +116,8 @@ def apply_call_settings(literal: str) -> Iterator[None]:
         managers: dict[str, Any] = {"errors": np.errstate, "printing": np.printoptions, "decimal": decimal.localcontext}
         for name in managers.keys() & settings.keys():
             stack.enter_context(managers[name](**settings[name]))
+        if "plotting" in settings:
+            stack.enter_context(_apply_plot_settings(settings["plotting"]))
         if filters := settings.get("warnings"):
             stack.enter_context(warnings.catch_warnings())
             warnings.resetwarnings()

@@ -2,11 +2,13 @@
 
 import functools
 import sys
+import traceback
 from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any, ClassVar, NoReturn
 
 from livehist.errors import InvalidRequestError
+from livehist.shipping.local_modules import is_local_path
 
 _UNARY_OPERATORS = "array bool call contains float format getitem hash index int iter len neg str"
 _BINARY_OPERATORS = "add and eq ge gt le lt mod mul ne or pow sub truediv"
@@ -21,13 +23,14 @@ class WithheldValue:
 
     __livehist_shared__ = True
     refuse_analysis: ClassVar[Callable[[str], NoReturn]] = _raise_error
-    _name = "a module's variable"  # For stored queries that lack it.
+    _name, _type_path = "a module's variable", ("", "")  # For stored queries that lack them.
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    def __init__(self, name: str, type_path: tuple[str, str] = _type_path) -> None:
+        """`type_path` is from `get_type_path`."""
+        self._name, self._type_path = name, type_path
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return WithheldValue, (self._name,)
+        return WithheldValue, (self._name, self._type_path)
 
     def _refuse_use(self, *_: Any, **__: Any) -> NoReturn:
         WithheldValue.refuse_analysis(
@@ -42,12 +45,31 @@ class WithheldValue:
             raise AttributeError(name)
         self._refuse_use()
 
+    def __repr__(self) -> str:
+        return self._refuse_use() if _is_called_by_user() else f"<withheld {self._name}>"
+
     @property  # type: ignore[misc]
     def __class__(self) -> type:
-        """`isinstance` reads it, and would silently skip this global."""
-        if sys._getframe(1).f_globals.get(self._name.rpartition(".")[2]) is self:
-            self._refuse_use()
-        return WithheldValue
+        """`isinstance` reads it, so a search among a module's variables finds the same ones as on the client."""
+        if not _is_called_by_user():
+            return WithheldValue
+        module_name, name = self._type_path
+        value_type = getattr(sys.modules.get(module_name), name, None)
+        return value_type if isinstance(value_type, type) else self._refuse_use()
+
+
+def get_type_path(value: Any) -> tuple[str, str]:
+    """Unlike the type itself, its name adds no module to a bundle."""
+    if type(value) in (FunctionType, ModuleType):
+        return "types", f"{type(value).__name__.title()}Type"
+    return type(value).__module__, type(value).__qualname__
+
+
+def _is_called_by_user() -> bool:
+    for frame, _ in traceback.walk_stack(sys._getframe(2)):
+        if (name := str(frame.f_globals.get("__name__"))).partition(".")[0] not in sys.stdlib_module_names:
+            return is_local_path(name, frame.f_code.co_filename)
+    return False
 
 
 for _name in (*_UNARY_OPERATORS.split(), *_BINARY_OPERATORS.split(), *map("r".__add__, _BINARY_OPERATORS.split())):

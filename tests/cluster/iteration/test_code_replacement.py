@@ -98,3 +98,38 @@ def test_runner_resumes_with_a_corrected_processor(client, root):
     view = runner.resume(query.query.id, fileset, functools.partial(process, 4)).result()
     assert view.outputs == dict.fromkeys(fileset["dy"]["files"], 2000)
     assert view.info.is_mixed
+
+
+def count_events(limit, events):
+    assert events.seed[0] < limit
+    return len(events)
+
+
+@pytest.mark.filterwarnings("ignore:skipbadfiles")
+@pytest.mark.parametrize("options", [{"skipbadfiles": True}, {"maxchunks": 100}])
+def test_runner_that_skips_files_or_limits_events_resumes_only_with_the_same_files(client, root, options):
+    def build_fileset(indexes):
+        names = [*indexes, *(["absent"] if "skipbadfiles" in options else [])]
+        return {"dy": {"files": {f"{root}/dy/{name}.root": "Events" for name in names}}}
+
+    runner = Runner(client, BaseSchema, on_error="skip", **options)
+    query = runner.submit(build_fileset([1, 2, 3]), functools.partial(count_events, 3))
+    with pytest.raises(livehist.IncompleteResultError):
+        query.result()
+    for indexes, name in (([0, 1, 2, 3], 0), ([2, 3], 1)):
+        with pytest.raises(livehist.InvalidRequestError, match=rf"dy/{name}\.root of data set 'dy' was added, removed"):
+            runner.resume(query.query.id, build_fileset(indexes), functools.partial(count_events, 4))
+    query = runner.resume(query.query.id, build_fileset([1, 2, 3]), functools.partial(count_events, 4))
+    assert query.result().outputs == 3000
+
+
+@pytest.mark.filterwarnings("ignore:skipbadfiles")
+def test_runner_resumes_without_a_skipped_file_that_has_become_readable(client, root):
+    (path := root / "repaired.root").write_bytes(b"truncated")
+    fileset = {"dy": {"files": {f"{root}/dy/3.root": "Events", str(path): "Events"}}}
+    runner = Runner(client, BaseSchema, on_error="skip", skipbadfiles=(Exception,))
+    query = runner.submit(fileset, functools.partial(count_events, 3))
+    query.query.stop()
+    path.write_bytes((root / "dy/0.root").read_bytes())
+    query = runner.resume(query.query.id, fileset, functools.partial(count_events, 4))
+    assert (query.result().outputs, len(query.skipped_files)) == (1000, 1)

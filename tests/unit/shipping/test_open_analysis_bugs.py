@@ -18,21 +18,31 @@ def test_setting_that_a_chunk_makes_in_a_package_with_extension_modules_is_resto
     analysis = project.load_cell("""
         import matplotlib
         def process(events):
-            is_interactive = matplotlib.is_interactive()
-            matplotlib.interactive(True)
-            return [is_interactive]
+            is_registered = "own" in matplotlib.colormaps
+            matplotlib.colormaps.register(matplotlib.colormaps["gray"], name="own", force=True)
+            return [is_registered]
     """)
     assert project.compute_outputs(analysis) == [False] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="a call that configures an installed package is not repeated")
-def test_call_that_configures_an_installed_package_is_repeated(project, monkeypatch):
+def test_call_that_configures_an_installed_package_is_repeated(project, request):
     matplotlib = pytest.importorskip("matplotlib")
-    monkeypatch.setitem(matplotlib.rcParams, "interactive", False)
-    source = (
-        "import matplotlib\nmatplotlib.interactive(True)\ndef process(events): return [matplotlib.is_interactive()]"
-    )
-    assert project.compute_outputs(project.load_cell(source)) == [True] * 3
+    request.addfinalizer(lambda: matplotlib.colormaps.unregister("own"))
+    analysis = project.load_cell("""
+        import matplotlib
+        matplotlib.colormaps.register(matplotlib.colormaps["gray"], name="own")
+        def process(events): return ["own" in matplotlib.colormaps]
+    """)
+    assert project.compute_outputs(analysis) == [True] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a placeholder cannot observe `type` or `is`")
+def test_type_of_a_withheld_variable_is_that_of_the_client(project):
+    source = "YEAR = None\ndef process(events): return [type(globals()['year'.upper()]).__name__]"
+    (analysis := project.load_module(source)).__globals__["YEAR"] = "2018"
+    with contextlib.suppress(QueryFailedError):
+        assert project.compute_outputs(analysis) == ["str"] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="lookups by C code are not observed")

@@ -495,3 +495,44 @@ def test_module_may_register_a_behavior_that_the_script_later_replaces(project):
     project.write_file("beam.py", source + "BEAM = awkward.zip(dict(px=[3.0], py=[4.0]), with_name='Momentum2D')")
     source = "import beam, vector\nvector.register_awkward()\nresult = run_query(lambda _: float(beam.BEAM.pt[0]))"
     assert run_script(project, source) == 3.0
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "result = runpy.run_path('inner.py', {'run_query': run_query})['result']",
+        "result = run_query(runpy.run_path('inner.py', {'run_query': id})['process'])",
+        "result = runpy.run_module('inner', {'run_query': run_query})['result']",
+        "runpy.run_path('inner.py', {'run_query': id}); import uhi; result = run_query(lambda _: uhi.SCALE)",
+        "exec(open('inner.py').read(), {'run_query': id}); import uhi; result = run_query(lambda _: uhi.SCALE)",
+    ],
+)
+def test_assignment_to_a_library_by_a_script_that_another_runs_is_shipped(project, source):
+    inner = "import uhi\nuhi.SCALE = 4\ndef process(_): return getattr(uhi, 'SCALE', 1)\nresult = run_query(process)"
+    project.write_file("inner.py", inner)
+    assert run_script(project, f"import runpy\n{source}") == 4
+
+
+def test_plot_settings_of_the_script_apply_to_the_analysis(project):
+    source = """
+        import matplotlib.pyplot as plt, mplhep
+        plt.style.use(mplhep.style.CMS)
+        plt.rc("lines", linewidth=7, solid_capstyle="round")
+        def process(events): return sorted(repr(item) for item in dict.items(plt.rcParams) if item[0] != "backend")
+        result = run_query(process), process(None)
+    """
+    actual, expected = run_script(project, source)
+    assert actual == expected
+
+
+def test_withheld_variable_has_its_type_and_no_representation(project):
+    source = "import sys\nTOKEN = (sys.argv[1:] or [None])[-1]\ndef get_variable(name): return globals()[name.upper()]"
+    project.write_file("options.py", source)
+    source = """
+        import collections.abc, options
+        def process(_): return [isinstance(options.get_variable("token"), item) for item in classes]
+        classes = str, int, collections.abc.Sequence
+        result = run_query(process), run_query(lambda _: [repr(options.get_variable("token"))])
+    """
+    matches, message = run_script(project, source, "--token", "example-value")
+    assert (matches, "it reads options.TOKEN" in message) == ([True, False, True], True)
