@@ -10,7 +10,7 @@ from livehist.analysis_state import state_records as records
 from livehist.analysis_state.object_graph import is_stateless
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.shipping.aliases import SCALAR_TYPES
-from livehist.shipping.local_modules import iter_code_objects
+from livehist.shipping.bytecode import iter_code_objects
 from livehist.shipping.module_variables import REFLECTION_NAMES
 from livehist.shipping.pickling import CachedFunction
 

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 from livehist.analysis_state import state_records as records
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
+from livehist.shipping.bytecode import iter_code_objects
 from livehist.shipping.explicit_settings import ANY_ATTRIBUTE
-from livehist.shipping.local_modules import disassemble_code, iter_code_objects
 
 _MISSING = object()
 _TEST_PATTERN = re.compile(r"\w*JUMP\w*_IF_|TO_BOOL|UNARY_NOT|LOAD_\w+ (IS|COMPARE)_OP")
@@ -60,7 +60,7 @@ def _uses_arguments(store: dis.Instruction, earlier: list[dis.Instruction]) -> b
 def _list_accesses(outer_code: CodeType) -> _Accesses:
     accesses, flag_names = _Accesses({}, set(), set()), set()
     for code in iter_code_objects(outer_code):
-        instructions = [item for item in disassemble_code(code) if item.opname != "EXTENDED_ARG"]
+        instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
         for index, item in enumerate(instructions):
             name = f".{item.argval}" if item.opname.endswith("_ATTR") else item.argval
             if item.opname in ("LOAD_ATTR", "LOAD_GLOBAL"):

@@ -23,7 +23,7 @@ from livehist.analysis_state.container_table import ContainerTable, get_ids, sel
 from livehist.analysis_state.object_graph import LibraryObjects
 from livehist.analysis_state.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
-from livehist.shipping.local_modules import iter_code_objects
+from livehist.shipping.bytecode import iter_code_objects
 from livehist.shipping.numba_objects import is_typed_container
 
 # A call of one of these may modify the objects that it holds without counting a reference to them.

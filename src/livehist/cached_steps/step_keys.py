@@ -16,9 +16,9 @@ import xxhash
 
 from livehist.analysis_state.opened_files import OpenedFiles
 from livehist.model.failures import is_analysis_file
+from livehist.shipping.bytecode import iter_code_objects, iter_imports
 from livehist.shipping.cache_entries import Call, list_cache_entries
 from livehist.shipping.code_key import read_stamp
-from livehist.shipping.local_modules import iter_code_objects, iter_imports
 from livehist.shipping.module_changes import applied_changes
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import CachedFunction, is_importable

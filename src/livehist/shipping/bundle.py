@@ -21,6 +21,7 @@ from livehist.shipping.aliases import build_view_reductions, list_reachable_obje
 from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
+from livehist.shipping.bytecode import iter_code_objects, iter_imports, list_code_names
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
 from livehist.shipping.computed_lookups import (
     check_script_lookups,
@@ -35,10 +36,10 @@ from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is
 from livehist.shipping.generator_seeds import compute_generator_digests
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
-from livehist.shipping.local_modules import ModuleCollector, get_module_name, iter_code_objects, iter_imports
+from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
 from livehist.shipping.module_variables import is_user_function
-from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, list_code_names
+from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler
 from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests
 from livehist.shipping.process_settings import (
     encode_call_settings,

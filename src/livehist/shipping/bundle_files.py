@@ -8,21 +8,20 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from cachetools import LRUCache
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.local_modules import ModuleCollector, compile_source, list_import_roots
-from livehist.shipping.pieces import compute_digests, read_pieces
+from livehist.shipping.local_modules import MIN_CACHED_AGE_SECONDS, ModuleCollector, compile_source, list_import_roots
+from livehist.shipping.pieces import HASHING_THREAD_COUNT, MIN_PAYLOAD_BYTES, compute_digests, read_pieces
 
 MAX_BUNDLE_BYTES = 2 << 30
 MAX_BUNDLE_FILE_COUNT = 5000
 # Beyond this, the binary files of a package are more likely events than tables.
 MAX_BYTES_WITH_BINARY_FILES = 128 << 20
-# A second write within the resolution of a file system's timestamps would leave them unchanged.
-MIN_CACHED_AGE_SECONDS = 3.0
 MIN_COMPILED_SOURCE_BYTES = 8 << 10  # Each executor would take about 5 ms to compile that.
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 # In Python 3.11, versions after 2 depend on the reference counts of names, so equal sources could have different
@@ -141,9 +140,9 @@ def check_bundle_size(sizes: Mapping[str, int]) -> None:
 
 
 @functools.lru_cache(maxsize=1024)
-def _compile_module(relative_path: str, source: bytes) -> dict[str, bytes]:
+def _compile_module(relative_path: str, source: bytes, source_path: Path) -> dict[str, bytes]:
     """Return the module's bytecode file by its path. Python uses it only if it has the hash of the source (PEP 552)."""
-    if (code := compile_source(source, relative_path)) is None:
+    if (code := compile_source(source, relative_path, source_path)) is None:
         return {}
     path = PurePosixPath(relative_path)
     bytecode_path = path.parent / f"__pycache__/{path.stem}.{sys.implementation.cache_tag}.pyc"
@@ -165,8 +164,11 @@ def _read_files(request: FileRequest) -> BundleFiles:
         paths = extended_paths
     if len(paths) > MAX_BUNDLE_FILE_COUNT:
         raise InvalidRequestError(f"the analysis has {len(paths)} files; the limit is {MAX_BUNDLE_FILE_COUNT}")
-    check_bundle_size({name: path.stat().st_size for name, path in paths.items()})
-    pieces = {name: _read_file(path) for name, path in sorted(paths.items())}
+    check_bundle_size(sizes := {name: path.stat().st_size for name, path in paths.items()})
+    large_paths = list({paths[name] for name, size in sizes.items() if size >= MIN_PAYLOAD_BYTES})
+    with ThreadPoolExecutor(HASHING_THREAD_COUNT) as pool:
+        pieces_by_path = dict(zip(large_paths, pool.map(_read_file, large_paths), strict=True))
+    pieces = {name: pieces_by_path.get(path) or _read_file(path) for name, path in sorted(paths.items())}
     contents = {
         name: b"".join(piece for _, piece in items)
         for name, items in pieces.items()
@@ -175,7 +177,7 @@ def _read_files(request: FileRequest) -> BundleFiles:
     imported_paths = set(collector.find_module_paths(collector.root_names).values())
     for name, path in sorted(paths.items()):
         if path in imported_paths and len(contents[name]) >= MIN_COMPILED_SOURCE_BYTES:
-            contents |= _compile_module(name, contents[name])
+            contents |= _compile_module(name, contents[name], path)
     pieces |= {
         name: [(compute_digests([contents[name]])[0], contents[name])] for name in contents if name not in pieces
     }

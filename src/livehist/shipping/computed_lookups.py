@@ -1,14 +1,13 @@
 """The script's globals and classes that an analysis finds without naming them, and that a pickle therefore lacks."""
 
-import dis
 import sys
 from collections.abc import Collection, Iterable
 from types import FunctionType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
-from livehist.shipping.pickling import list_code_names
+from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
+from livehist.shipping.local_modules import is_local_path
 
 
 def list_string_constants(function: FunctionType) -> list[str]:
@@ -29,7 +28,7 @@ def check_script_lookups(functions: Iterable[FunctionType]) -> None:
     """An executor's `__main__` is its own, so it has none of the script's globals."""
     for function in functions:
         codes = iter_code_objects(function.__code__) if "modules" in list_code_names(function.__code__) else ()
-        instructions = [item for code in codes for item in dis.get_instructions(code)]
+        instructions = [item for code in codes for item in list_instructions(code)]
         for first, second, _, use in zip(*(instructions[offset:] for offset in range(4)), strict=False):
             name = function.__globals__.get("__name__") if second.argval == "__name__" else second.argval
             is_special = type(use.argval) is str and use.argval in ("__file__", "__name__", "__package__", "__spec__")

@@ -4,7 +4,6 @@ Repeating the call would need its arguments, its order and the branch that ran. 
 shipped like the user's own modules, whose changes a second import shows.
 """
 
-import dis
 import sys
 from collections.abc import Container, Iterable
 from contextlib import suppress
@@ -12,6 +11,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from livehist.environment.profile import get_profile
+from livehist.shipping.bytecode import NAME_OPCODES, list_instructions
 from livehist.shipping.explicit_settings import Setting, resolve_callee
 from livehist.shipping.library_settings import MODIFYING_METHODS
 from livehist.shipping.local_modules import has_shared_libraries, is_local_path
@@ -25,7 +25,7 @@ _OUTPUT_NAMES = frozenset({"loguru", "seaborn", "structlog"})
 
 def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleType]) -> bool:
     """Return whether `function` assigns a global, or modifies something and has a global object to modify."""
-    instructions = list(dis.get_instructions(function))
+    instructions = list_instructions(function.__code__)
     if any(item.opname == "STORE_GLOBAL" for item in instructions):
         return True
     objects = [function.__globals__.get(item.argval) for item in instructions if item.opname == "LOAD_GLOBAL"]
@@ -34,7 +34,7 @@ def _modifies_package(function: FunctionType, owner: Any, modules: list[ModuleTy
     has_state = any(isinstance(item, dict | list | set) or hasattr(item, "__dict__") for item in objects)
     is_modification = (
         item.opname in ("STORE_ATTR", "STORE_SUBSCR")
-        or (item.opcode in dis.hasname and item.argval in MODIFYING_METHODS)
+        or (item.opcode in NAME_OPCODES and item.argval in MODIFYING_METHODS)
         for item in instructions
     )
     return has_state and any(is_modification)

@@ -2,6 +2,7 @@
 
 import ast
 import builtins
+import dis
 import random
 import sys
 import traceback
@@ -10,9 +11,10 @@ from inspect import getattr_static
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.local_modules import disassemble_code, is_local_path
+from livehist.shipping.bytecode import list_code_names
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
-from livehist.shipping.pickling import AnalysisPickler, list_code_names
+from livehist.shipping.pickling import AnalysisPickler
 
 ANY_ATTRIBUTE = ".*"  # The name of an attribute that is computed.
 _CONSTRUCTOR_NAMES = ("__init__", "__post_init__")
@@ -103,7 +105,7 @@ def resolve_callee(call: Setting, namespaces: Iterable[dict[str, Any]]) -> tuple
 def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
     """Return the globals and attributes to which `code` assigns a set value, without reading its own."""
     global_prefix = "" if namespace.get("__name__") == "__main__" else "."
-    instructions = [item for item in disassemble_code(code) if item.opname != "EXTENDED_ARG"]
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
     names, read_names = set(), set()
     for index, item in enumerate(instructions):
         previous = instructions[index - 1]

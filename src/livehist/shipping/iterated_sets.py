@@ -14,7 +14,7 @@ import numpy as np
 
 from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, has_address_hash
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.local_modules import disassemble_code, iter_code_objects
+from livehist.shipping.bytecode import NAME_OPCODES, iter_code_objects, list_instructions
 from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
 from livehist.shipping.set_restoration import restore_set
@@ -31,14 +31,14 @@ def _list_uses(outer_code: CodeType) -> frozenset[tuple[str, bool]]:
     uses = set()
     for code in iter_code_objects(outer_code):
         root = callee = None  # The last instruction that is no attribute access, and the one before it.
-        for item, following in itertools.pairwise(disassemble_code(code)):
+        for item, following in itertools.pairwise(list_instructions(code)):
             if item.opname != "LOAD_ATTR":
                 callee, root = root, item
             is_argument = following.opname in ("CALL", "PRECALL") and following.arg == 1
             is_reduced = (
                 is_argument and callee and callee.opname == "LOAD_GLOBAL" and callee.argval in ("len", "sorted")
             )
-            if item.opcode in dis.hasname:
+            if item.opcode in NAME_OPCODES:
                 uses.add((item.argval, bool(is_reduced) or following.opname == "CONTAINS_OP"))
     return frozenset(uses)
 

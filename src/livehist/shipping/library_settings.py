@@ -16,11 +16,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livehist.environment.pandas_options import get_changed_options
+from livehist.shipping.bytecode import list_code_names
 from livehist.shipping.explicit_settings import Setting, iter_settings
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.module_changes import ContainerItems, ModuleChanges
 from livehist.shipping.module_variables import Variable
-from livehist.shipping.pickling import is_importable, list_code_names
+from livehist.shipping.pickling import is_importable
 
 MODIFYING_METHODS = frozenset(
     {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}

@@ -1,23 +1,28 @@
 """Discovery of the modules that an analysis imports and that workers do not have."""
 
-import dis
 import functools
 import importlib.util
 import inspect
+import marshal
 import os
+import struct
 import sys
 import sysconfig
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from types import CodeType
-from typing import Any, NamedTuple, cast
+from typing import NamedTuple
+
+from livehist.shipping.bytecode import iter_code_objects, iter_imports, list_instructions
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
 _PACKAGE_DATA_SUFFIXES = (".csv", ".json", ".json.gz", ".npy", ".npz", ".toml", ".txt", ".txt.gz", ".yaml", ".yml")
 _BINARY_DATA_SUFFIXES = (".bin", ".coffea", ".onnx", ".pkl", ".pkl.gz", ".root", ".ubj", ".xml")
 MAX_PACKAGE_DATA_FILE_BYTES = 8 << 20
+# A second write within the resolution of a file system's timestamps would leave them unchanged.
+MIN_CACHED_AGE_SECONDS = 3.0
 
 
 def is_local_path(module_name: str, path: str) -> bool:
@@ -36,44 +41,6 @@ def has_shared_libraries(package_name: str) -> bool:
     return any(name.endswith(".so") for path in directories for _, _, names in os.walk(path) for name in names)
 
 
-def iter_code_objects(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from iter_code_objects(constant)
-
-
-def list_instructions(code: CodeType) -> list[tuple[str, int]]:
-    """Return the name and argument of each instruction, in a twentieth of the time of `dis.get_instructions`."""
-    instructions, high_bits = [], 0
-    for opcode, argument in zip(code.co_code[::2], code.co_code[1::2], strict=True):
-        if opcode == dis.EXTENDED_ARG:
-            high_bits = (high_bits | argument) << 8
-        elif opcode:  # 0 is an inline cache.
-            instructions.append((dis.opname[opcode], high_bits | argument))
-            high_bits = 0
-    return instructions
-
-
-@functools.lru_cache(maxsize=4096)
-def disassemble_code(code: CodeType) -> tuple[dis.Instruction, ...]:
-    """Several checks of one submission read each function, and `dis` takes 3 µs per instruction."""
-    return tuple(dis.get_instructions(code))
-
-
-def iter_imports(outer_code: CodeType, package: str | None, is_recursive: bool = True) -> Iterator[str]:
-    """Yield each absolute name that an import statement in `outer_code`, or nested code, might load as a module."""
-    for code in iter_code_objects(outer_code) if is_recursive else [outer_code]:
-        instructions = list_instructions(code) if dis.opmap["IMPORT_NAME"] in code.co_code[::2] else []
-        for index, (opname, argument) in enumerate(instructions):
-            if opname == "IMPORT_NAME":
-                loads = instructions[index - 2 : index]
-                level, attributes = (code.co_consts[value] if load == "LOAD_CONST" else value for load, value in loads)
-                with suppress(ImportError):
-                    name = importlib.util.resolve_name("." * level + code.co_names[argument], package)
-                    yield from (name, *(f"{name}.{attribute}" for attribute in cast(Any, attributes) or ()))
-
-
 class _SourceSummary(NamedTuple):
     """A module's imports, and the names that it reads."""
 
@@ -83,25 +50,41 @@ class _SourceSummary(NamedTuple):
     names: frozenset[str]
 
 
+def _load_bytecode(path: Path, source: bytes) -> CodeType | None:
+    """Return the code in Python's own cache. Its header has only whole seconds, so it must also be the newer file."""
+    with suppress(EOFError, OSError, ValueError):
+        bytecode_path, status = Path(importlib.util.cache_from_source(path, optimization="")), path.stat()
+        header = importlib.util.MAGIC_NUMBER + struct.pack("<3I", 0, int(status.st_mtime) & 0xFFFFFFFF, len(source))
+        if bytecode_path.stat().st_mtime > status.st_ctime + MIN_CACHED_AGE_SECONDS:
+            content = bytecode_path.read_bytes()
+            return marshal.loads(content[len(header) :]) if content.startswith(header) else None
+    return None
+
+
+def _set_filename(code: CodeType, filename: str) -> CodeType:
+    constants = tuple(_set_filename(item, filename) if type(item) is CodeType else item for item in code.co_consts)
+    return code.replace(co_filename=filename, co_consts=constants)
+
+
 @functools.lru_cache(maxsize=1024)
-def compile_source(source: bytes, relative_path: str) -> CodeType | None:
+def compile_source(source: bytes, relative_path: str, path: Path) -> CodeType | None:
     """Return None for an invalid file. The executor reports its error if the analysis imports it."""
     try:
-        return compile(source, relative_path, "exec", dont_inherit=True, optimize=0)
+        code = _load_bytecode(path, source) or compile(source, relative_path, "exec", dont_inherit=True, optimize=0)
     except (SyntaxError, ValueError):
         return None
+    return _set_filename(code, relative_path)
 
 
 @functools.lru_cache(maxsize=4096)
-def _analyze_source(source: bytes, relative_path: str) -> _SourceSummary:
-    if (code := compile_source(source, relative_path)) is None:
+def _analyze_source(source: bytes, relative_path: str, path: Path) -> _SourceSummary:
+    if (code := compile_source(source, relative_path, path)) is None:
         return _SourceSummary([], [], frozenset(), frozenset())
     package = relative_path.rpartition("/")[0].replace("/", ".")
     instructions = list_instructions(code)
-    unread = {argument for opname, argument in instructions if opname in ("STORE_GLOBAL", "STORE_NAME")}
-    unread -= {argument for opname, argument in instructions if opname == "LOAD_NAME"}
-    unread -= {argument >> 1 for opname, argument in instructions if opname == "LOAD_GLOBAL"}
-    read_names = frozenset(name for index, name in enumerate(code.co_names) if index not in unread)
+    unread = {item.argval for item in instructions if item.opname in ("STORE_GLOBAL", "STORE_NAME")}
+    unread -= {item.argval for item in instructions if item.opname in ("LOAD_GLOBAL", "LOAD_NAME")}
+    read_names = frozenset(code.co_names) - unread
     all_names = read_names.union(*(item.co_names for item in iter_code_objects(code) if item is not code))
     imports, top_level_imports = (list(iter_imports(code, package, is_recursive)) for is_recursive in (True, False))
     return _SourceSummary(imports, top_level_imports, read_names, all_names)
@@ -246,10 +229,8 @@ class ModuleCollector:
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
             name = get_module_name(relative_path)
-            self.summaries[name], self._path_by_module[name] = (
-                _analyze_source(path.read_bytes(), relative_path),
-                path.absolute(),
-            )
+            self.summaries[name] = _analyze_source(path.read_bytes(), relative_path, path.absolute())
+            self._path_by_module[name] = path.absolute()
             self._pending_names += self.summaries[name].imports
         paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
         paths[relative_path] = path.absolute()

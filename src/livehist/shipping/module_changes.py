@@ -21,6 +21,7 @@ from livehist.errors import InvalidRequestError
 from livehist.shipping.aliases import AliasFinder, list_reachable_objects
 from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.bundle_files import BundleFiles
+from livehist.shipping.bytecode import list_code_names
 from livehist.shipping.expected_import import ImportCandidate, build_expected_import
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
 from livehist.shipping.import_times import get_import_time, sort_by_import
@@ -38,13 +39,7 @@ from livehist.shipping.module_variables import (
     find_used_names,
     iter_variables,
 )
-from livehist.shipping.pickling import (
-    AnalysisPickler,
-    CachedFunction,
-    is_loaded_specially,
-    is_plain_member,
-    list_code_names,
-)
+from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_loaded_specially, is_plain_member
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.reference_import import (

@@ -11,11 +11,12 @@ from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.shipping.aliases import list_reachable_objects
+from livehist.shipping.bytecode import list_code_names
 from livehist.shipping.computed_lookups import list_string_constants, select_affixed_names
 from livehist.shipping.instance_attributes import get_defined_attribute
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, list_field_class_names, set_model_defaults
-from livehist.shipping.pickling import EVALUATION_NAMES, is_importable, list_code_names
+from livehist.shipping.pickling import EVALUATION_NAMES, is_importable
 from livehist.shipping.value_digests import compute_digest, list_members
 from livehist.shipping.withheld_values import WithheldValue, guard_global
 

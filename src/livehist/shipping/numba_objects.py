@@ -21,7 +21,8 @@ def is_jitclass_instance_type(value: Any) -> bool:
 
 
 def is_jitclass_instance(value: Any) -> bool:
-    return is_jitclass_instance_type(vars(type(value)).get("_numba_type_"))
+    members = type(value).__dict__
+    return "_numba_type_" in members and is_jitclass_instance_type(members["_numba_type_"])
 
 
 def get_data_address(instance: Any) -> int:
@@ -102,10 +103,22 @@ def _set_overloaded_state(function: FunctionType, state: tuple[Any, Any, list[tu
         overload(function, **options)(implementation)
 
 
+def _list_registered_functions() -> list[tuple[Any, Any]]:
+    return getattr(getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None), "globals", [])
+
+
+@functools.lru_cache(maxsize=1)
+def _index_function_types(count: int) -> dict[int, list[Any]]:
+    """Return the types of the first `count` functions in numba's registry, which only grows, by their ID."""
+    types_by_id: dict[int, list[Any]] = {}
+    for function, function_type in _list_registered_functions()[:count]:
+        types_by_id.setdefault(id(function), []).append(function_type)
+    return types_by_id
+
+
 def add_overloads(function: FunctionType, reduction: tuple[Any, ...]) -> tuple[Any, ...]:
     """Return `reduction` of `function`, extended by what `overload` or `register_jitable` has registered for it."""
-    registry = getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None)
-    function_types = [item for value, item in getattr(registry, "globals", ()) if value is function]
+    function_types = _index_function_types(len(_list_registered_functions())).get(id(function), [])
     templates = [template for item in function_types for template in getattr(item, "templates", ())]
     overloads = [
         (template._overload_func, {"jit_options": template._jit_options, "strict": template._strict})

@@ -1,7 +1,6 @@
 """Reproducible pickles of analyses: equal code and values give equal bytes, in any process."""
 
 import copyreg
-import dis
 import enum
 import functools
 import gc
@@ -37,8 +36,9 @@ from livehist.migrations.shipping import translate_name
 from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
 from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
+from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
-from livehist.shipping.local_modules import is_local_path, iter_code_objects
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.pieces import MIN_PAYLOAD_BYTES, Segment, divide_pickle
 from livehist.shipping.set_literals import SetLayout, build_constant
@@ -213,15 +213,11 @@ def _lacks_pickled_attributes(value: Any) -> bool:
     return inspect.getattr_static(value, "__reduce__") is vars(defaultdict)["__reduce__"]
 
 
-def list_code_names(code: CodeType) -> list[str]:
-    return [name for nested_code in iter_code_objects(code) for name in nested_code.co_names]
-
-
 def _iter_class_body_names(code: CodeType) -> Iterator[str]:
     """Yield the globals that the classes in a function read in their bodies. cloudpickle omits those."""
     for body in (item for item in iter_code_objects(code) if not item.co_flags & inspect.CO_OPTIMIZED):
         stored_names = {"__name__", "__annotations__"}
-        for instruction in dis.get_instructions(body):
+        for instruction in list_instructions(body):
             if instruction.opname == "STORE_NAME":
                 stored_names.add(instruction.argval)
             elif instruction.opname == "LOAD_NAME" and instruction.argval not in stored_names:

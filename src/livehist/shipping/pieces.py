@@ -13,7 +13,7 @@ from livehist.model.codec import Buffer
 PIECE_BYTES = 8 << 20
 MIN_DIVIDED_PICKLE_BYTES = 512 << 10
 MIN_PAYLOAD_BYTES = 128 << 10  # A pickler's writes of this size are the content of one string or array.
-_HASHING_THREAD_COUNT = 4
+HASHING_THREAD_COUNT = 4
 
 Segment = tuple[int, int, int]  # The index of a piece, and a range of its bytes.
 
@@ -24,7 +24,7 @@ def compute_digests(pieces: Sequence[Buffer]) -> list[str]:
 
     if sum(map(len, pieces)) <= PIECE_BYTES:
         return list(map(compute_digest, pieces))
-    with ThreadPoolExecutor(_HASHING_THREAD_COUNT) as pool:
+    with ThreadPoolExecutor(HASHING_THREAD_COUNT) as pool:
         return list(pool.map(compute_digest, pieces))
 
 

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any
 
-from livehist.shipping.local_modules import iter_code_objects, list_instructions
+from livehist.shipping.bytecode import iter_code_objects, list_instructions
 
 # For each slot of a set's hash table, the `repr` and the hash of its member, or None.
 SetLayout = list[tuple[str, int] | None]
@@ -51,9 +51,9 @@ def _iter_ordered_constants(outer_code: CodeType) -> Iterator[frozenset[Any]]:
     """Yield the set literals in `outer_code`, except those that are only the right operand of `in`."""
     for code in iter_code_objects(outer_code):
         instructions = list_instructions(code) if frozenset in map(type, code.co_consts) else []
-        for (name, index), (next_name, _) in itertools.pairwise(instructions):
-            if name == "LOAD_CONST" and next_name != "CONTAINS_OP" and type(code.co_consts[index]) is frozenset:
-                yield code.co_consts[index]
+        for item, following in itertools.pairwise(instructions):
+            if type(item.argval) is frozenset and following.opname != "CONTAINS_OP":
+                yield item.argval
 
 
 def _read_function_layouts(functions: Iterable[FunctionType]) -> dict[int, SetLayout]:

@@ -24,8 +24,9 @@ import numpy as np
 import xxhash
 
 from livehist.model.ordered_sets import get_plain_class
+from livehist.shipping.bytecode import JUMP_OPCODES, NAME_OPCODES, Instruction, list_instructions
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import disassemble_code, is_local_path
+from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
 from livehist.shipping.numba_objects import get_data_address, is_jitclass, is_jitclass_instance, list_field_values
 from livehist.shipping.output_devices import get_stream_names, is_console
@@ -42,8 +43,7 @@ _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 # `__reduce_ex__` can return new objects without end, as for a mock.
 MAX_DEPTH = 200
-_CALL_PREPARATION_NAMES = frozenset({"EXTENDED_ARG", "NOP", "PRECALL", "PUSH_NULL"})
-_JUMP_OPCODES = frozenset(dis.hasjrel + dis.hasjabs)
+_CALL_PREPARATION_NAMES = frozenset({"NOP", "PRECALL", "PUSH_NULL"})
 _PACKAGE_DIRECTORY = re.compile(r"^/.*/(?:site|dist)-packages\b")
 _BUILTIN_ATTRIBUTE = re.compile(r"_.*_|cache_clear|cache_parameters")
 _MAX_DATABASE_ROW_COUNT = 100_000
@@ -51,26 +51,27 @@ _DATA_PACKAGES = frozenset({"awkward", "boost_histogram", "hist", "numpy", "pand
 _DATA_HOLDER_TYPES = (argparse.Namespace, functools.partial, MethodType, SimpleNamespace)
 
 
+@functools.lru_cache(maxsize=8192)
 def _describe_instructions(code: CodeType) -> str:
     """Omit how a call is prepared, which depends on whether the module imports the callee's owner at its top level.
 
     IPython's autoreload compiles an edited function without the rest of its module.
     """
-    index_by_offset = {}
-    instructions: list[dis.Instruction] = []
-    for instruction in disassemble_code(code):
+    index_by_offset, instructions = {}, list[Instruction]()
+    for instruction in list_instructions(code):
         index_by_offset[instruction.offset] = len(instructions)
-        instructions += [] if instruction.opname in _CALL_PREPARATION_NAMES else [instruction]
-
-    def describe_argument(item: dis.Instruction) -> object:
-        if item.opcode in _JUMP_OPCODES:
-            return index_by_offset[item.argval]
-        return item.argval if item.opcode in dis.hasname else item.arg
-
-    steps = [(item.opname.replace("LOAD_METHOD", "LOAD_ATTR"), describe_argument(item)) for item in instructions]
+        if instruction.opname not in _CALL_PREPARATION_NAMES:
+            instructions.append(instruction)
+    steps = [
+        (
+            "LOAD_ATTR" if name == "LOAD_METHOD" else name,
+            index_by_offset[value] if opcode in JUMP_OPCODES else value if opcode in NAME_OPCODES else argument,
+        )
+        for name, opcode, argument, value, _ in instructions
+    ]
     handlers = [
         [index_by_offset.get(offset) for offset in (entry.start, entry.end, entry.target)]
-        for entry in dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+        for entry in dis._parse_exception_table(code)  # type: ignore[attr-defined]
     ]
     return repr((steps, handlers, code.co_varnames))
 
