@@ -39,10 +39,10 @@ def _iter_extents(objects: Iterable[Any]) -> Iterator[_Extent]:
             yield _Extent(*byte_bounds(array), array, owner)
 
 
-def _iter_overlapping_groups(objects: Iterable[Any]) -> Iterator[list[_Extent]]:
+def _iter_overlapping_groups(extents: Iterable[_Extent]) -> Iterator[list[_Extent]]:
     groups: list[list[_Extent]] = []
     stop = 0
-    for extent in sorted(_iter_extents(objects), key=lambda extent: extent.start):
+    for extent in sorted(extents, key=lambda extent: extent.start):
         if extent.start >= stop:
             groups.append([])
         groups[-1].append(extent)
@@ -63,7 +63,7 @@ def _rebuild_view(base: Any, array_type: Any, layout: dict[str, Any], is_writabl
 def build_view_reductions(objects: Iterable[Any]) -> dict[int, tuple[Any, ...]]:
     """Return, by ID, reductions that rebuild the overlapping arrays among `objects` as views of one base."""
     reductions = {}
-    for group in _iter_overlapping_groups(objects):
+    for group in _iter_overlapping_groups(_iter_extents(objects)):
         base = next((extent.owner for extent in group if extent.owner is not extent.array), None)
         if base is None:
             base = bytearray(ctypes.string_at(group[0].start, max(extent.stop for extent in group) - group[0].start))
@@ -116,17 +116,17 @@ class AliasFinder:
             or is_histogram_class(type(item))
             or (type(item).__module__ in module_names and not isinstance(item, enum.Enum | type))
         }
-        self._buffers = [extent.owner for extent in _iter_extents(self._objects.values())]
+        self._extents = list(_iter_extents(self._objects.values()))
 
     def list_objects(self) -> list[Any]:
         """Return those of `objects` that can be modified."""
         return list(self._objects.values())
 
-    def list_shared_objects(self, value: Any) -> list[Any]:
-        parts = list_reachable_objects(value) if self._objects else []
+    def list_shared_objects(self, parts: list[Any]) -> list[Any]:
+        """`parts` are the objects that are reachable from a value."""
         shared = [part for part in parts if id(part) in self._objects]
-        if self._buffers and (buffers := [extent.owner for extent in _iter_extents(parts)]):
-            for group in _iter_overlapping_groups([*buffers, *self._buffers]):
+        if self._extents and (extents := list(_iter_extents(parts))):
+            for group in _iter_overlapping_groups([*extents, *self._extents]):
                 owners = [extent.owner for extent in group if id(extent.owner) in self._objects]
                 shared += owners if len(owners) < len(group) else []
         return shared

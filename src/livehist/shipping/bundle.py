@@ -22,6 +22,7 @@ from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.behaviors import attach_behaviors
 from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.bytecode import iter_code_objects, iter_imports, list_code_names
+from livehist.shipping.change_finder import ChangeFinder, list_secrets
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
 from livehist.shipping.computed_lookups import (
     check_script_lookups,
@@ -37,7 +38,7 @@ from livehist.shipping.generator_seeds import compute_generator_digests
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
 from livehist.shipping.library_settings import add_library_settings, list_explicit_settings, list_pandas_options
 from livehist.shipping.local_modules import ModuleCollector, get_module_name
-from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges, find_module_changes, list_secrets
+from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges
 from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler
 from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests
@@ -98,7 +99,10 @@ def build_bundle(
     overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
     scripts = list_script_namespaces(pickler.functions)
     shipped_analysis, settings = analysis, list_explicit_settings(scripts)
-    changes, data_texts = ModuleChanges({}, {}, [], [], {}), _list_data_texts(pickler)
+    changes, finder = (
+        ModuleChanges({}, {}, [], [], {}),
+        ChangeFinder(_list_data_texts(pickler), withheld_names, overrides),
+    )
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, file_pieces = bundle_files
@@ -108,7 +112,7 @@ def build_bundle(
             continue
         sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
         check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
-        previous, changes = changes, find_module_changes(pickler, data_texts, bundle_files, withheld_names, overrides)
+        previous, changes = changes, finder.find_changes(pickler, bundle_files)
         module_names = changes.expected_import.module_names
         parts = list_reachable_objects([*changes.used_values.values()])
         functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]

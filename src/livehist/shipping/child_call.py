@@ -62,11 +62,13 @@ def _wait_while_busy(receiver: Connection, pid: int, timeout_seconds: float, ign
             raise ChildProcessError
 
 
-def call_in_child(function: Callable[[], T], directory: str, timeout_seconds: float) -> T:
+def call_in_child(
+    function: Callable[[], T], directory: str, timeout_seconds: float, while_waiting: Callable[[], object] = int
+) -> T:
     """Call `function` in a fork, which has the client's libraries loaded already. It may modify files in `directory`.
 
-    Raises `TimeoutError`; or `ChildProcessError` if `function` raises, crashes or is deadlocked, as when it
-    waits for a thread that only the client has.
+    Meanwhile, this process calls `while_waiting`. Raises `TimeoutError`; or `ChildProcessError` if `function` raises,
+    crashes or is deadlocked, as when it waits for a thread that only the client has.
     """
     receiver, sender = Pipe(duplex=False)
     if (pid := os.fork()) == 0:
@@ -77,6 +79,7 @@ def call_in_child(function: Callable[[], T], directory: str, timeout_seconds: fl
             os._exit(0)
     sender.close()
     try:
+        while_waiting()
         _wait_while_busy(receiver, pid, timeout_seconds, set())
         _wait_while_busy(receiver, pid, timeout_seconds, receiver.recv())
         result: T = receiver.recv()

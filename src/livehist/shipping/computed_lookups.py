@@ -1,8 +1,9 @@
 """The script's globals and classes that an analysis finds without naming them, and that a pickle therefore lacks."""
 
+import functools
 import sys
 from collections.abc import Collection, Iterable
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
@@ -10,10 +11,15 @@ from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_
 from livehist.shipping.local_modules import is_local_path
 
 
-def list_string_constants(function: FunctionType) -> list[str]:
-    constants = (item for code in iter_code_objects(function.__code__) for item in code.co_consts)
+@functools.lru_cache(maxsize=8192)
+def _list_code_strings(outer_code: CodeType) -> list[str]:
+    constants = (item for code in iter_code_objects(outer_code) for item in code.co_consts)
     constants = (part for item in constants for part in (item if type(item) in (frozenset, tuple) else [item]))
-    return [item for item in constants if type(item) is str and item.strip("_") and item is not function.__doc__]
+    return [item for item in constants if type(item) is str and item.strip("_")]
+
+
+def list_string_constants(function: FunctionType) -> list[str]:
+    return [item for item in _list_code_strings(function.__code__) if item != function.__doc__]
 
 
 def select_affixed_names(texts: list[str], names: Iterable[str]) -> set[str]:

@@ -4,14 +4,15 @@ import importlib
 import os
 import sys
 import threading
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
+from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from cachetools import LRUCache, cached
 
 from livehist.shipping.aliases import build_view_reductions
-from livehist.shipping.artifact import ExpectedImport, ExpectedVariable
+from livehist.shipping.artifact import ExpectedImport, ExpectedVariable, ValueSummary
 from livehist.shipping.module_variables import Variable
 from livehist.shipping.pickling import AnalysisPickler, is_importable
 from livehist.shipping.reference_import import Comparison
@@ -74,38 +75,54 @@ def get_package_version(name: str) -> str | None:
     )
 
 
-def _select_values(comparison: Comparison, candidates: list[ImportCandidate]) -> dict[Variable, Any]:
-    values, free_bytes = {}, MAX_TOTAL_VALUE_BYTES
-    for variable, value, _, is_named, is_quoted in sorted(candidates, key=lambda candidate: not candidate.is_named):
-        is_definition = variable.is_defined_as(value) or isinstance(value, ModuleType) or is_importable(value)
-        if (is_named or is_quoted) and not (is_definition or variable in comparison.library_variables):
-            try:
-                free_bytes -= len(_ModuleValuePickler(max_bytes=min(MAX_VALUE_BYTES, free_bytes)).dump_bytes(value))
-            except Exception:  # The executor refuses the analysis if it needs this value.
-                continue
-            values[variable] = value
-    return values
+class _Description(NamedTuple):
+    structure_digest: bytes
+    summary: ValueSummary
+    pickle_size: int | None  # None if the value is never sent.
 
 
-def _build_cache_key(comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]) -> object:
+@cached(
+    LRUCache(1 << 15),
+    key=lambda candidate, *arguments: (candidate._replace(value=None), *arguments),
+    lock=threading.Lock(),
+)
+def describe_candidate(
+    candidate: ImportCandidate, directories: frozenset[str], package_names: frozenset[str]
+) -> _Description:
+    variable, value, _, is_named, is_quoted = candidate
+    is_definition = variable.is_defined_as(value) or isinstance(value, ModuleType) or is_importable(value)
+    pickle_size = None
+    if (is_named or is_quoted) and not is_definition:
+        with suppress(Exception):  # The executor refuses the analysis if it needs this value.
+            pickle_size = len(_ModuleValuePickler(max_bytes=MAX_VALUE_BYTES).dump_bytes(value))
+    arguments = value, directories, package_names
+    return _Description(compute_structure_digest(*arguments), summarize_value(*arguments), pickle_size)
+
+
+def _build_cache_key(comparison: Comparison, candidates: list[ImportCandidate], directories: frozenset[str]) -> object:
     summaries = tuple((item.variable, item.digest, item.is_named, item.is_quoted) for item in candidates)
-    return summaries, tuple(comparison.module_names), frozenset(directories)
+    return summaries, tuple(comparison.module_names), directories
 
 
 @cached(LRUCache(16), key=_build_cache_key, lock=threading.Lock())
 def _describe_variables(
-    comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]
+    comparison: Comparison, candidates: list[ImportCandidate], directories: frozenset[str]
 ) -> tuple[list[ExpectedVariable], bytes, frozenset[str]]:
-    values, package_names = _select_values(comparison, candidates), list_package_names(comparison.module_names)
+    package_names, libraries = list_package_names(comparison.module_names), comparison.library_variables
+    descriptions = {item.variable: describe_candidate(item, directories, package_names) for item in candidates}
+    values, free_bytes = {}, MAX_TOTAL_VALUE_BYTES
+    for variable, value, *_ in sorted(candidates, key=lambda candidate: not candidate.is_named):
+        if variable not in libraries and (size := descriptions[variable].pickle_size) and size <= free_bytes:
+            values[variable], free_bytes = value, free_bytes - size
     variables = [
         ExpectedVariable(
             *variable,
-            b"" if variable in comparison.library_variables else digest,
-            compute_structure_digest(value, directories, package_names),
-            summarize_value(value, directories, package_names),
+            b"" if variable in libraries else digest,
+            descriptions[variable].structure_digest,
+            descriptions[variable].summary,
             variable in values,
             is_named,
-            get_library_name(value) if variable in comparison.library_variables else None,
+            get_library_name(value) if variable in libraries else None,
         )
         for variable, value, digest, is_named, _ in candidates
     ]
@@ -116,7 +133,7 @@ def _describe_variables(
 
 
 def build_expected_import(
-    comparison: Comparison, candidates: list[ImportCandidate], directories: Collection[str]
+    comparison: Comparison, candidates: list[ImportCandidate], directories: frozenset[str]
 ) -> tuple[ExpectedImport, frozenset[str]]:
     """Also return the absolute paths in its values."""
     variables, pickled_values, paths = _describe_variables(comparison, candidates, directories)

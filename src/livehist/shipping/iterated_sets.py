@@ -6,7 +6,7 @@ import itertools
 import pickle
 import sys
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -14,7 +14,7 @@ import numpy as np
 
 from livehist.model.ordered_sets import MAX_SEARCHED_MEMBER_COUNT, has_address_hash
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.bytecode import NAME_OPCODES, iter_code_objects, list_instructions
+from livehist.shipping.bytecode import NAME_OPCODES, iter_code_objects, list_code_names, list_instructions
 from livehist.shipping.module_variables import Variable, is_user_function
 from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_plain_member
 from livehist.shipping.set_restoration import restore_set
@@ -53,22 +53,19 @@ def has_address_order(value: Any) -> bool:
     return has_secret_order(value) and any(map(has_address_hash, value))
 
 
-def list_iterated_variables(
-    values: Mapping[Variable, Any], used_values: list[Any], is_selected_set: Callable[[Any], bool]
-) -> list[Variable]:
-    """Return those of `values` that hold a selected set, unless the code in `used_values` only tests for members."""
-    holders = [key for key, value in values.items() if any(map(is_selected_set, list_reachable_objects(value)))]
-    module_names = {variable.module_name for variable in values}
+def find_iterated_sets(parts: Mapping[Variable, list[Any]], used_values: list[Any]) -> dict[Variable, list[Any]]:
+    """Return the sets among each variable's `parts`, unless the code in `used_values` only tests it for members."""
+    sets = {key: [part for part in items if issubclass(type(part), set | frozenset)] for key, items in parts.items()}
+    sets = {key: items for key, items in sets.items() if any(len(item) > 1 for item in items)}
+    names, module_names = {key.path.rpartition(".")[2] for key in sets}, {key.module_name for key in parts}
     uses = {
         use
-        for part in list_reachable_objects(used_values if holders else None)
-        if is_user_function(part, module_names)
+        for part in list_reachable_objects(used_values if sets else None)
+        if is_user_function(part, module_names) and not names.isdisjoint(list_code_names(part.__code__))
         for use in _list_uses(part.__code__)
     }
-    names = [variable.path.rpartition(".")[2] for variable in holders]
-    return [
-        item for item, name in zip(holders, names, strict=True) if (name, False) in uses or (name, True) not in uses
-    ]
+    tested_names = {name for name in names if (name, True) in uses and (name, False) not in uses}
+    return {key: items for key, items in sets.items() if key.path.rpartition(".")[2] not in tested_names}
 
 
 def may_observe_hashes(functions: list[FunctionType]) -> bool:

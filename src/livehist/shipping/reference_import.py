@@ -9,12 +9,13 @@ import inspect
 import math
 import os
 import re
+import shutil
 import sys
 import tempfile
 import threading
 import traceback
 from collections import ChainMap
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path, PosixPath
 from typing import Any, NamedTuple
@@ -58,6 +59,14 @@ class Comparison(NamedTuple):
     library_variables: set[Variable]
     environment: dict[str, bytes]
     temporary_paths: list[tuple[Variable, list[str], list[dict[bytes, bytes]]]]
+
+
+class ClientValues(NamedTuple):
+    """The variables to compare, their digests, and a function to call while a child is importing."""
+
+    values: Mapping[Variable, Any]
+    digests: Mapping[Variable, bytes]
+    while_waiting: Callable[[], None]
 
 
 class _Request(NamedTuple):
@@ -203,16 +212,16 @@ def _import_or_fail(request: _Request, values: Mapping[Variable, Any], directory
         return _Failure("".join(lines).replace(directory + os.sep, "").rstrip(), module_name.partition(".")[0])
 
 
-def _repeat_import(request: _Request, values: Mapping[Variable, Any], directory: str) -> Comparison | _Failure:
+def _repeat_import(request: _Request, client: ClientValues, directory: str) -> Comparison | _Failure:
     """Some libraries' thread pools do not survive a fork. A new interpreter gets only the client's plain values."""
     try:
         if request.module_names not in _unforkable_imports:
             with suppress(ChildProcessError):
-                function = functools.partial(_import_or_fail, request, values, directory)
-                return call_in_child(function, directory, IMPORT_TIMEOUT_SECONDS)
+                function = functools.partial(_import_or_fail, request, client.values, directory)
+                return call_in_child(function, directory, IMPORT_TIMEOUT_SECONDS, client.while_waiting)
             _unforkable_imports.add(request.module_names)
         plain_types = (*SCALAR_TYPES, PosixPath)
-        values = {key: value if type(value) in plain_types else _Unknown for key, value in values.items()}
+        values = {key: value if type(value) in plain_types else _Unknown for key, value in client.values.items()}
         function = functools.partial(_import_or_fail, request, values, directory)
         return call_in_interpreter(function, directory, IMPORT_TIMEOUT_SECONDS)
     except TimeoutError:
@@ -230,8 +239,9 @@ def _can_import_again(package: str) -> bool:
 
 
 @cached(LRUCache(64), key=lambda request, *_: request, condition=threading.Condition())
-def _run_comparison(request: _Request, files: BundleFiles, values: Mapping[Variable, Any]) -> Comparison:
-    with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
+def _run_comparison(request: _Request, files: BundleFiles, client: ClientValues) -> Comparison:
+    directory = os.path.realpath(tempfile.mkdtemp(prefix="livehist-"))
+    try:
         for relative_path in files.pieces:
             path = Path(directory, relative_path)
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -239,9 +249,11 @@ def _run_comparison(request: _Request, files: BundleFiles, values: Mapping[Varia
                 path.write_bytes(files.contents[relative_path])
             else:  # `FileProtection` redirects a write to it.
                 path.symlink_to(files.paths[relative_path].absolute())
-        arguments = request, values, os.path.realpath(directory)
+        arguments = request, client, directory
         while isinstance(result := _repeat_import(*arguments), _Failure) and _can_import_again(result.package):
             _stateful_packages.add(result.package)
+    finally:
+        threading.Thread(target=shutil.rmtree, args=(directory, True)).start()  # It can take 0.1 s.
     if isinstance(result, _Failure):
         raise InvalidRequestError(
             "the analysis's modules cannot be imported from the shipped files; files=[...] ships data files, "
@@ -264,11 +276,11 @@ def compare_with_import(
     files: BundleFiles,
     module_names: Collection[str],
     required_names: Collection[str],
-    values: Mapping[Variable, Any],
+    client: ClientValues,
     withheld_names: Collection[str],
     overrides: Variables,
-) -> tuple[Comparison, dict[Variable, bytes]]:
-    """Import the modules as an executor does, and compare `values`, whose digests it also returns.
+) -> Comparison:
+    """Import the modules as an executor does, and compare them with the `client`'s values.
 
     The import of `required_names` must succeed. A variable that `overrides` would change does not count as equal.
     """
@@ -278,20 +290,20 @@ def compare_with_import(
                 f"importing {name} submits an analysis that needs {name}, so every worker would submit it again; "
                 'move the submission under `if __name__ == "__main__":`'
             )
-    directories, sentinels = list_client_directories(files), find_sentinels(values)
+    directories, sentinels = list_client_directories(files), find_sentinels(client.values)
     request = _Request(
         files.list_digests(),
         tuple(module_names),
         frozenset(required_names).intersection(module_names),
         frozenset(withheld_names),
         directories,
-        tuple((variable, variable.compute_digest(value, directories)) for variable, value in values.items()),
-        tuple(list_sentinel_names(value, sentinels) for value in values.values()),
+        tuple((variable, client.digests[variable]) for variable in client.values),
+        tuple(list_sentinel_names(value, sentinels) for value in client.values.values()),
     )
-    comparison = _run_comparison(request, files, values)
+    comparison = _run_comparison(request, files, client)
     if overrides:
         request = request._replace(overrides=tuple(overrides.items()), constants=frozenset(comparison.constants))
-        unaffected = set(_run_comparison(request, files, values).equal_variables)
+        unaffected = set(_run_comparison(request, files, client).equal_variables)
         equal_variables = list(filter(unaffected.__contains__, comparison.equal_variables))
         comparison = comparison._replace(equal_variables=equal_variables)
-    return comparison, dict(request.digests)
+    return comparison

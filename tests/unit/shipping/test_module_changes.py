@@ -233,7 +233,7 @@ def test_variable_that_the_analysis_does_not_read_is_not_shipped(project, source
         "getattr(config, name, None) is None",
         "hasattr(config, name)",
         "vars(config).get(name, 1) > 0",
-        "isinstance(globals().get(name), int)",
+        "len(repr(globals().get(name)))",
     ],
 )
 @pytest.mark.parametrize("source", ["CUT = None", ""])
