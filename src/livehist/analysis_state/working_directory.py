@@ -38,6 +38,11 @@ def _link_entries(source: str, destination: str, links_packages: bool) -> Iterat
                 yield from [path] if entry.is_dir() else ()
 
 
+def _is_bytecode_path(path: str) -> bool:
+    """An import writes such a file beside a module that is not in a directory of the shipped modules."""
+    return path.endswith(".pyc") and os.path.basename(os.path.dirname(path)) == "__pycache__"
+
+
 class WorkingDirectory:
     """Creates `path`, with a symbolic link to each entry of `files_directory`."""
 
@@ -74,7 +79,7 @@ class WorkingDirectory:
     def check_files(self) -> None:
         """Refuse a chunk that left files, which would reach the next chunk and never the client."""
         paths = sorted(path for path, _, _ in set(_iter_files(self.path)) - self._initial_files)
-        if paths:
+        if paths := [path for path in paths if not _is_bytecode_path(path)]:
             names = ", ".join(os.path.relpath(path, self.path) for path in paths[:_MAX_LISTED_FILE_COUNT])
             raise AnalysisRefusedError(
                 f"it wrote {names} in its working directory, which is deleted with the query and never reaches the "

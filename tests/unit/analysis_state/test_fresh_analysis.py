@@ -394,6 +394,7 @@ def test_state_in_a_module_on_an_added_search_path_is_reset(project):
         import sys
         def process(events):
             sys.path.insert(0, "library")
+            sys.dont_write_bytecode = False  # The default, whatever the environment of the tests.
             from counter import counts
             counts[0] += len(events)
             return counts[0]
