@@ -20,6 +20,7 @@ from livehist.fast_awkward import (
     reducers,
     slices,
     ufuncs,
+    vector_formulas,
 )
 
 # Each fast path has the parameter names of the function that it replaces.
@@ -62,8 +63,8 @@ def install_fast_paths() -> ExitStack:
         restorations.enter_context(patch_attributes(_FAST_PATH_BY_ATTRIBUTE))
     if is_patching_enabled("awkward", "vector"):
         vector_paths: dict[tuple[Any, str], Function] = {  # Other versions may lack these attributes.
-            (vector.backends.awkward.awkward_transform, "__call__"): ufuncs.apply_vector_formula,
-            (vector.backends.awkward, "_touch"): ufuncs.skip_tracing,
+            (vector.backends.awkward.awkward_transform, "__call__"): vector_formulas.apply_vector_formula,
+            (vector.backends.awkward, "_touch"): vector_formulas.skip_tracing,
         }
         restorations.enter_context(patch_attributes(vector_paths))
     return restorations

@@ -20,7 +20,7 @@ from awkward.index import Index32, Index64
 
 from livehist.analysis_state.environment import build_template_environment
 from livehist.environment.library_patches import SWITCH_VARIABLE, TESTED_VERSIONS, patch_attributes
-from livehist.fast_awkward import kernels, ufuncs
+from livehist.fast_awkward import kernels, vector_formulas
 from livehist.fast_awkward.patches import install_fast_paths
 from livehist.fast_awkward.slices import select_optional_items
 
@@ -263,10 +263,23 @@ def test_combinations_at_the_pattern_limit(length):
 
 
 @pytest.mark.parametrize("name", ["x", "z", "t", "rapidity"])
-def test_formula_of_repeated_vectors_equals_vector(name):
+@pytest.mark.parametrize("block_length", [7, vector_formulas.BLOCK_LENGTH])
+def test_formula_of_repeated_vectors_equals_vector(name, block_length, monkeypatch):
+    monkeypatch.setattr(vector_formulas, "BLOCK_LENGTH", block_length)
     members = ak.unzip(ak.combinations(build_arrays(1, 60)["documented vectors"], 3))
-    assert ak.count(members[0].pt) > ufuncs.DUPLICATE_SAMPLE_LENGTH
+    assert ak.count(members[0].pt) > vector_formulas.DUPLICATE_SAMPLE_LENGTH
     check_calls(operator.attrgetter(name), {index: [member] for index, member in enumerate(members)})
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [operator.add, lambda first, second: first.deltaR(second), lambda first, _: first * 2, lambda a, b: a.isclose(b)],
+)
+def test_formula_in_blocks_equals_vector(formula, monkeypatch):
+    monkeypatch.setattr(vector_formulas, "BLOCK_LENGTH", 7)
+    vectors = build_arrays(1, 60)["documented vectors"]
+    operands = {"pairs": ak.unzip(ak.combinations(vectors, 2)), "lists": [vectors, vectors[:, ::-1]]}
+    check_calls(formula, operands | {"optional": [vectors, ak.firsts(vectors)]})
 
 
 @pytest.mark.parametrize("label", ["plain", "shifted", "scattered", "nested", "virtual", "documented optional items"])
