@@ -111,6 +111,7 @@ class Outcome(NamedTuple):
     first_view_seconds: float
     max_gap: float
     usage: Usage
+    times_by_event_count: dict[int, float]
 
     @property
     def byte_count(self):
@@ -437,7 +438,7 @@ class VirtualClient:
         cpu_seconds = sum(model.compute_cpu_seconds(analysis, chunk) for chunk in chunks)
         max_gap = max(later - earlier for earlier, later in itertools.pairwise(times))
         speed = model.slot_count * sum(model.speed_by_worker.values())
-        return Outcome(seconds, cpu_seconds / speed, times[1], max_gap, info.usage)
+        return Outcome(seconds, cpu_seconds / speed, times[1], max_gap, info.usage, times_by_event_count)
 
     def _connect(self, token):
         network = SimulatedNetwork(self._world, self._world.hosts["client"], token)

@@ -33,6 +33,7 @@ SERVER_BYTES_PER_SECOND = 300e6  # In each direction.
 FAULT_PROGRESS = 0.9
 SILENT_WORKER = "s1w1"
 RESTART_SECONDS = 1.0
+COVERAGE_SECONDS = (3, 4, 8, 16)
 
 
 class Case(NamedTuple):
@@ -75,7 +76,9 @@ CASES = {
     "shared-hosts": Case(steal_sigma=0.3),
     "three": Case(query_count=3),
     "ten": Case(query_count=10),
+    "medium": Case(seconds_per_event=12e-6),
     "long": Case(seconds_per_event=40e-6),
+    "very-long": Case(seconds_per_event=160e-6),
     "trial": Case(file_count=25),
     "one-file": Case(file_count=1),
     "small": Case(10_000),
@@ -124,6 +127,11 @@ class SharedLinkCall(Call):
         world.loop.call_later(delay, self._transfer_slice, source, target, remaining_bytes - byte_count, callback)
 
 
+def measure_coverage(run, seconds):
+    times = run.times_by_event_count
+    return max(count for count in times if times[count] <= seconds) / max(times)
+
+
 def simulate_case(worker_count, name, seed):
     case, build_contribution = CASES[name], Round.build_contribution
     model = build_model(Layout(seed, worker_count, round(worker_count * FILES_PER_WORKER)))
@@ -148,6 +156,7 @@ def simulate_case(worker_count, name, seed):
         runs = run_scenario(model, {"events": files}, run_queries, case.inject_fault)
     cells = [f"{sum(run.seconds for run in runs) / len(runs):.2f}", f"{max(run.seconds for run in runs):.2f}"]
     cells += [f"{max(run.first_view_seconds for run in runs):.2f}", f"{max(run.max_gap for run in runs):.1f}"]
+    cells.append(", ".join(f"{measure_coverage(runs[0], seconds):.1%}" for seconds in COVERAGE_SECONDS))
     for role in ("submaster", "master"):
         byte_count = max(count for host, count in model.received_bytes.items() if host.role == role)
         cells.append(f"{byte_count / case.result_bytes / len(runs):.1f}")
@@ -161,7 +170,8 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--processes", type=int, help="the default is one per core")
     arguments = parser.parse_args()
-    print("case | seed | mean s | longest s | first view s | longest gap s | into a sub-master | into the leader")
+    times = f"mean s | longest s | first view s | longest gap s | shown at {COVERAGE_SECONDS} s"
+    print(f"case | seed | {times} | into a sub-master | into the leader")
     with ProcessPoolExecutor(arguments.processes) as pool:
         cases = itertools.product(arguments.cases, arguments.seeds)
         for future in [pool.submit(simulate_case, arguments.workers, *case) for case in cases]:

@@ -76,6 +76,22 @@ Periodic epochs now go to one site after the other, so six sites give a view wit
 epoch by 2.5 s at most. An idle site flushes out of turn, once per interval. An epoch costs a worker 0.6 s of its core, which is 7% at that interval, so a large result that nobody watches has one every 24 s.
 In virtual time, the longest gap of one query on 360 workers was 1.9 to 2.4 s against 2.4 to 2.8 s. Shortening the interval to 5 s instead would have cost 12% of every worker.
 
+## The first seconds
+
+The first turn came after 4.7 s, so the views of a full-size query's first 8 s covered under 2%. A watched job now begins with an interval of 2 s, which doubles up to 8 s. Each epoch costs every worker one
+transfer, so the first interval is longer unless the job still needs 100 times that, and is 8 s from 25 times on. `benchmarks.virtual_merging --workers 60`, 22 MB, two seeds:
+
+| Case | Seconds before | Shown at 8 s | Seconds after | Shown at 8 s |
+| --- | --- | --- | --- | --- |
+| `medium` | 19.9, 19.5 | 5.5, 5.4% | 20.4, 19.7 | 17.6, 12.5% |
+| `long` | 59.8, 58.6 | 1.6, 1.4% | 60.0, 59.1 | 3.5, 3.1% |
+| `very-long`, with a limit of 50 instead of 25 | 231.3, 227.6 | 0.4, 0.3% | 231.4, 227.9 | 0.9, 0.9% |
+
+A view at 8 s thus has about 2 s of the cluster's work. The rest of its lag is a run (1 s on average), half an interval, and 2 s from the order of a round to the client.
+
+**Short queries keep their late coverage.** Showing a worker's chunks costs that worker 0.45 s, however few they are. With an epoch every 1.2 s, the case `one` showed 7 and 14% at 4 s instead of 2%, and
+ended after 5.7 and 5.8 s instead of 4.4 and 4.6 s. So the complete result comes sooner without them. `flush_interval` still selects that trade.
+
 ## Pools that deliver directly
 
 `benchmarks.pool_load churn --workers 100 --large-results --outbound-only` had gaps of 8 s and more. A sample waited behind the deliveries of leaving workers, and the final flush sealed its

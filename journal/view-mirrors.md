@@ -35,4 +35,4 @@ were up to 7.2 s apart, and at most 4.3 s old. No run had watchers on other mach
 ## The submitter's result
 
 A handle from `submit` that asks for some outputs now also waits for the whole result in the background, up to 100 MB. The download then overlaps the commit as it does for `result()`, and that call
-needs no request. A handle from `get_query`, such as the live page's, does not. Larger results are still fetched only on request: 500 MB took 0.8 to 1.1 s after the commit.
+needs no request. At first only `result()` used that download. `get_view()` fetched the result again, beside it, and so did the benchmarks' trials. A handle from `get_query`, such as the live page's, does not. Larger results are still fetched only on request: 500 MB took 0.8 to 1.1 s after the commit.

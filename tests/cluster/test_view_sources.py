@@ -58,14 +58,15 @@ def test_follower_gives_a_client_nothing_without_a_key_and_takes_no_view_from_it
         connection.call_master(connection.list_followers()[0], MirrorView("key"), np.inf)
 
 
+@pytest.mark.parametrize("method_name", ["result", "get_view"])
 @pytest.mark.parametrize(("max_bytes", "expected_request_count"), [(10**8, 0), (10**6, 1)])
 def test_submitter_that_watches_one_output_already_has_a_result_of_moderate_size(
-    cluster, monkeypatch, max_bytes, expected_request_count
+    cluster, monkeypatch, max_bytes, expected_request_count, method_name
 ):
     monkeypatch.setattr("livehist.client.query.MAX_PREFETCHED_BYTES", max_bytes)
     client = cluster.connect("alice")
     query, calls = client.submit(fill_weights, "0.root"), record_calls(client, monkeypatch)
     assert list(query.iter_views("count"))[-1].outputs == {"count": 10}
-    np.testing.assert_array_equal(query.result().outputs["weights"], 10 * WEIGHTS)
-    requests = [message for _, message in calls if isinstance(message, GetView) and message.final_only]
+    np.testing.assert_array_equal(getattr(query, method_name)().outputs["weights"], 10 * WEIGHTS)
+    requests = [message for _, message in calls if isinstance(message, GetView) and message.selections is None]
     assert sum(request.max_byte_count is None for request in requests) == expected_request_count

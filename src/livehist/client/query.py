@@ -179,7 +179,10 @@ class Query:
         """
         if outputs is not None:
             self._start_prefetch()
-        fetched = self._fetch_view(after_sequence, wait_seconds, math.inf, selections=_build_selections(outputs))
+        is_result_new = self.last_info.status.is_final and self.last_info.sequence > after_sequence
+        fetched = self._take_download(math.inf) if outputs is None and is_result_new else None
+        if fetched is None or fetched.view.sequence < self.last_info.sequence:
+            fetched = self._fetch_view(after_sequence, wait_seconds, math.inf, selections=_build_selections(outputs))
         return None if fetched is None else fetched.view
 
     def wait_for_view(self, after_sequence: int = -1, outputs: OutputKeys | None = None) -> View:

@@ -21,6 +21,8 @@ from livehist.scheduling.constants import SITE_MOVE_SECONDS
 
 BATCH_BUDGET_BYTES = 2_000_000_000  # Per job: batches that are ordered, or received and not committed.
 EPOCH_INTERVAL_SECONDS = 8.0
+MIN_EARLY_INTERVAL_SECONDS = 2.0  # A long, watched job begins with this one, which then doubles with each epoch.
+MIN_REMAINING_TO_FLUSH_RATIO = 25  # Of its remaining slot time to that of an epoch. Its first interval shrinks beyond.
 UNWATCHED_INTERVAL_SECONDS = 24.0  # For large results, whose epoch takes about 0.6 s of each worker's core.
 MIN_IDLE_SECONDS = 0.5  # A site that has had no chunk for this long flushes out of turn.
 EPOCH_BYTES_PER_SECOND = 30e6  # Into the leader, from the periodic epochs of all other jobs.
@@ -72,7 +74,7 @@ class FlushSchedule:
         self._sites: defaultdict[str, _Site] = defaultdict(lambda: _Site(FlushOrder(term)))
         self._sites_to_notify: dict[str, None] = {}
         self._epoch = 0
-        self._epoch_started_at = self._stall_checked_at = math.inf  # Finite from the job's first outputs on.
+        self._first_outputs_at = self._epoch_started_at = self._stall_checked_at = math.inf  # Until its first outputs.
         self._epoch_slot_seconds = self._stall_slot_seconds = job.usage.slot_seconds  # The values at those times.
         self._turn_started_at = -math.inf  # That of the last periodic epoch of one site.
         self._draining_since = math.inf
@@ -111,6 +113,7 @@ class FlushSchedule:
         result_bytes = max(report.ready_bytes for report in reports.values())
         is_large = result_bytes >= SMALL_PARTIAL_BYTES
         self.epoch_bytes, self.sample_bytes = len(reports) * result_bytes * is_large, result_bytes
+        self._first_outputs_at = min(self._first_outputs_at, now)
         if self._epoch_started_at == math.inf:
             self._epoch_started_at = self._stall_checked_at = now
             self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
@@ -176,19 +179,31 @@ class FlushSchedule:
             site.idle_since = min(site.idle_since, now) if is_idle else math.inf
             if now >= max(site.idle_since + MIN_IDLE_SECONDS, site.flushed_at + self.epoch_interval):
                 return name
-        if not sites or now < self._turn_started_at + self.epoch_interval / len(reports):
+        flush_seconds = sum(report.flush_seconds for report in reports.values())
+        interval = self._compute_interval(flush_seconds, now)
+        if not sites or now < self._turn_started_at + interval / len(reports):
             return None
         site = sites[name := min(sites, key=lambda name: sites[name].flushed_at)]
         # After an epoch of all sites, the turns are spread around the time of the next.
-        first_turn_at = self._epoch_started_at + self.epoch_interval * (1 + 1 / len(reports)) / 2
-        due_at = max(first_turn_at, site.flushed_at + self.epoch_interval)
+        first_turn_at = self._epoch_started_at + interval * (1 + 1 / len(reports)) / 2
+        due_at = max(first_turn_at, site.flushed_at + interval)
         if self._job.unfinished_count < MIN_UNFINISHED_RATIO * len(self._job.ledger.claimed):
             due_at += MAX_POSTPONEMENT_SECONDS
-        flush_seconds = sum(report.flush_seconds for report in reports.values())
-        if now < due_at or self._count_unflushed_seconds(name) < MIN_WORK_TO_FLUSH_RATIO * flush_seconds:
+        min_work_seconds = MIN_WORK_TO_FLUSH_RATIO * flush_seconds * interval / self.epoch_interval
+        if now < due_at or self._count_unflushed_seconds(name) < min_work_seconds:
             return None
         self._turn_started_at = now
         return name
+
+    def _compute_interval(self, flush_seconds: float, now: float) -> float:
+        """The additional epochs of the first seconds take up to a fiftieth of the job's time."""
+        is_long = self._job.estimator.has_samples and self._job.finish_seconds > EPOCH_INTERVAL_SECONDS
+        if not (is_long and self.is_watched) or self.epoch_interval > EPOCH_INTERVAL_SECONDS:
+            return self.epoch_interval
+        cost_ratio = MIN_REMAINING_TO_FLUSH_RATIO * flush_seconds / max(self._job.estimate_remaining_seconds(), 1e-3)
+        age_seconds = now - self._first_outputs_at
+        interval = max(MIN_EARLY_INTERVAL_SECONDS, age_seconds / 2, cost_ratio * self.epoch_interval)
+        return min(interval, self.epoch_interval)
 
     def _count_unflushed_seconds(self, site: str) -> float:
         """Return the job's slot time since the last epoch of `site`."""

@@ -7,6 +7,7 @@ from pyroaring import BitMap
 
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule, space_epochs
+from livehist.model.job_events import JobEvents
 from livehist.model.job_reports import Backlog, JobReport
 from livehist.model.queries import Usage
 from tests.unit.scheduling_fakes import build_job
@@ -52,6 +53,22 @@ def list_epoch_times(job, schedule, seconds):
 
 def test_sites_have_their_periodic_epochs_in_turn():
     assert list_epoch_times(*start_schedule(), 28) == {"a": [6, 14, 22], "b": [10, 18, 26]}
+
+
+@pytest.mark.parametrize(
+    ("remaining_seconds", "is_watched", "expected_times"),
+    [
+        (1000, True, [1.5, 3.5, 7, 14, 22]),
+        (50, True, [3, 7, 14, 22]),
+        (20, True, [6, 14, 22]),
+        (1000, False, [6, 14, 22]),
+    ],
+)
+def test_long_watched_job_begins_with_shorter_intervals(remaining_seconds, is_watched, expected_times):
+    job, schedule = start_schedule()
+    job.estimator.add_sample("a", 1, JobEvents(job.spec.id, weight=1))
+    job.estimate_remaining_seconds, schedule.is_watched = lambda: remaining_seconds, is_watched
+    assert list_epoch_times(job, schedule, 28)["a"] == expected_times
 
 
 def test_site_without_chunks_flushes_out_of_turn_once_per_interval():
