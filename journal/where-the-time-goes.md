@@ -316,3 +316,12 @@ The scans' tail is much shorter, and views were at most 3.9 s apart. **Trials an
 
 The 22 MB query took 6.0, 4.8 and 4.7 s, of which 1.3 to 1.5 s followed the last chunk. Dask then took 14.1, 11.5 and 13.0 s on the same machines. That is 2.7 times as long, and the target is 5. A fifth of Dask's time is 2.6 s, which is
 below the query's limit of 3.0 s.
+
+## Questions that need separate machines, third round
+
+6. On 60 workers with a0177ffa: does one slow sole holder still collapse open traffic, and what do a busy one-core worker's processes spend their time on? Does a skim
+   complete under faults, with right rows and without redoing saved chunks? Which stage follows the last chunk of 22 MB? One machine has neither the tunnels' CPU cost nor
+   cores for 60 workers and 45 clients, and twelve workers have too few readers per holder.
+7. On 60 workers: do the changes that follow from the sixth question hold there?
+8. On 480 workers: does the skim of 16,000 files complete under faults and traffic, and do the other rows meet their targets? The leader's load, the sites' imbalance and
+   rounds of 80 workers do not show on fewer.

@@ -21,6 +21,8 @@ import livehist
 from benchmarks.full_size.analysis import watch_query
 from benchmarks.full_size.bare_loop import measure_scan
 from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, FILES_PER_WORKER, count_sites, link_files, write_sources
+from benchmarks.full_size.saved_ranges import count_repeated_calls, iter_log_records
+from benchmarks.full_size.skim import check_skim
 from benchmarks.processes import start_analyst, start_cluster
 
 MAX_LOCAL_WORKER_COUNT = 12
@@ -65,6 +67,11 @@ def parse_arguments(argv):
         command.add_argument("--repeats", type=int, default=1, help="each after an edit, by the same analyst")
         command.add_argument("--options", type=json.loads, default={}, help="of `submit`, as a JSON object")
         command.add_argument("--timeout", type=float, default=900, help="seconds after which a query is stopped")
+        command.add_argument("--skim", action="store_true", help="write 2%% of the events instead of a histogram")
+        command.add_argument("--record-directory", type=Path, help="gets QUERY_ID.npz, for `check-saved`")
+    check = add_command("check-saved", check_saved_ranges)
+    check.add_argument("record", type=Path, help="from --record-directory")
+    check.add_argument("logs", type=Path, nargs="+", help="the execution logs of all workers, which may be gzipped")
     local.add_argument("--worker-settings", type=json.loads, default=LOCAL_WORKER_SETTINGS, help="a JSON object")
     return parser.parse_args(argv)
 
@@ -86,6 +93,15 @@ def print_scan_rates(arguments):
     for collection_count in arguments.collections:
         byte_count, seconds = measure_scan(paths, collection_count, is_direct=True)
         print(f"{collection_count} collections: {1 / seconds:.4f} files/s, {byte_count / seconds / 1e6:.0f} MB/s")
+
+
+def check_saved_ranges(arguments):
+    """Fail if a worker has processed events again after a view had shown them."""
+    records = iter_log_records(arguments.logs, arguments.record.stem)
+    calls = count_repeated_calls(np.load(arguments.record)["shown_times"], records)
+    print(f"{calls.call_count:,} calls on {calls.read_fraction:.2%} of the events; {len(calls.redone)} had been saved")
+    print(*calls.redone[:10], sep="\n")
+    sys.exit(bool(calls.redone) or calls.read_fraction < 1)
 
 
 def print_timeline(settings, query_id):
@@ -145,7 +161,8 @@ def time_queries(settings, rates, arguments):
         print(f"{info.file_count:,} files, {info.event_count:,} events, {info.byte_count / 1e9:,.1f} GB", flush=True)
         for collection_count, rate in zip(arguments.collections, rates, strict=True):
             for _ in range(arguments.repeats):
-                inputs = arguments.events, collection_count, arguments.options, arguments.timeout
+                skim_name = f"skim-{time.time_ns()}" if arguments.skim else None
+                inputs = arguments.events, collection_count, arguments.options, arguments.timeout, skim_name
                 run = analyst.call_function(watch_query, *inputs)
                 summaries.append(
                     f"{collection_count} collections: {describe_run(run, rate and info.file_count / rate)}"
@@ -153,6 +170,12 @@ def time_queries(settings, rates, arguments):
                 print(f"\n{summaries[-1]}", flush=True)
                 print("views:", ", ".join(f"{seconds:.1f} {fraction:.1%}" for seconds, fraction in run.progress))
                 print_timeline(settings, run.query_id)
+                if arguments.record_directory:
+                    np.savez_compressed(arguments.record_directory / run.query_id, shown_times=run.shown_times)
+                if skim_name and run.status == "complete":
+                    started_at, inputs = time.monotonic(), (info.file_count, arguments.events, arguments.timeout)
+                    text = analyst.call_function(check_skim, skim_name, *inputs)
+                    summaries.append(f"{text}, read in {time.monotonic() - started_at:.1f} s")
     print("", *summaries, sep="\n")
 
 

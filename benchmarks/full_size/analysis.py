@@ -8,6 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, generate_collection
+from benchmarks.full_size.saved_ranges import SavedRanges
+from benchmarks.full_size.skim import SKIM_SOURCE
 
 BIN_COUNT = 1118  # Of both axes: 20 MB.
 FILLED_OBJECT_COUNT = 10  # Per event.
@@ -25,10 +27,13 @@ def process(events):
     checksum = 0
     for name in (f"C{{collection:02}}_f{{field}}" for collection in range({collection_count}) for field in range(10)):
         checksum += int(ak.flatten(events[name]).to_numpy().view(np.uint32).sum(dtype=np.int64))
+    names = len(events) * zlib.crc32(events.metadata["filename"].encode())
+    sums = {{"events": len(events), "checksum": checksum, "names": names}}
+"""
+_HISTOGRAM_SOURCE = """
     x, y, weight = (ak.flatten(events[f"C00_f{{field}}"][:, :{object_count}]).to_numpy() for field in range(3))
     histogram = hist.Hist.new.Reg({bin_count}, 0, 1).Reg({bin_count}, 0, 1).Weight().fill(x, y, weight=weight)
-    names = len(events) * zlib.crc32(events.metadata["filename"].encode())
-    return {{"occupancy": histogram, "sums": {{"events": len(events), "checksum": checksum, "names": names}}}}
+    return {{"occupancy": histogram, "sums": sums}}
 """
 
 
@@ -39,13 +44,18 @@ class QueryRun(NamedTuple):
     status: str
     seconds: float
     progress: list[tuple[float, float]]
+    shown_times: np.ndarray  # See `SavedRanges`.
 
 
-def build_edited_analysis(collection_count):
-    """Return a function that sums the bits of `collection_count` collections, and whose code no cluster has seen."""
+def build_edited_analysis(collection_count, skim_name=None):
+    """Return a function that sums the bits of `collection_count` collections, and whose code no cluster has seen.
+
+    It also fills the histogram or, with `skim_name`, writes that data set.
+    """
     values = {"object_count": FILLED_OBJECT_COUNT, "bin_count": BIN_COUNT, "edit": 2**40 + secrets.randbits(40)}
-    namespace = {"__name__": "__main__"}
-    exec(_SOURCE.format(collection_count=collection_count, **values), namespace)
+    namespace = {"__name__": "__main__", "SKIM_NAME": skim_name}
+    source = _SOURCE + (SKIM_SOURCE if skim_name else _HISTOGRAM_SOURCE)
+    exec(source.format(collection_count=collection_count, **values), namespace)
     return namespace["process"]
 
 
@@ -89,6 +99,8 @@ class ViewChecker:
         }
         if outputs["sums"] != expected:
             raise AssertionError(f"the outputs have the sums {outputs['sums']}, expected {expected}")
+        if "skim" in outputs:
+            return
         histogram = outputs["occupancy"]
         projection = np.einsum("i,ij,j", _X_FACTORS, histogram.values() + histogram.variances(), _Y_FACTORS)
         expected_projection = (self._projections[stops] - self._projections[starts]).sum()
@@ -102,11 +114,13 @@ class ViewChecker:
             raise AssertionError(f"{view} lists {event_count} events")
 
 
-def watch_query(client, event_count, collection_count, options, timeout):
+def watch_query(client, event_count, collection_count, options, timeout, skim_name):
     """Fetch and check whole views, as the live page does. The query is stopped after `timeout` seconds."""
-    checker, analysis = ViewChecker(event_count, collection_count), build_edited_analysis(collection_count)
-    started_at, progress, sequence = time.monotonic(), [], -1
+    checker, analysis = ViewChecker(event_count, collection_count), build_edited_analysis(collection_count, skim_name)
+    saved_ranges = SavedRanges(client.get_dataset(DATASET).file_count, event_count)
+    started_at, submitted_at, progress, sequence = time.monotonic(), time.time(), [], -1
     query = client.submit(analysis, DATASET, **options)
+    print(f"query {query.id} was submitted at Unix time {submitted_at:.1f}", flush=True)
     while True:
         if time.monotonic() > started_at + timeout:
             query.stop()
@@ -115,8 +129,9 @@ def watch_query(client, event_count, collection_count, options, timeout):
         fraction = view.event_count / view.total_event_count
         has_progress = fraction > (progress[-1][1] if progress else 0) and view.outputs is not None  # It decodes them.
         seconds, sequence = time.monotonic() - started_at, view.sequence
+        saved_ranges.add_coverage(view.coverage)
         if has_progress:
             progress.append((seconds, fraction))
             checker.check_view(view)
         if view.status.is_final:
-            return QueryRun(query.id, str(view.status), seconds, progress)
+            return QueryRun(query.id, str(view.status), seconds, progress, saved_ranges.shown_times)

@@ -76,6 +76,10 @@ def format_file_name(file_index):
     return f"{DATASET}/part{file_index:06}.root"
 
 
+def parse_file_index(name):
+    return int(name.removesuffix(".root")[-6:])
+
+
 def list_holders(file_index, worker_count):
     """Return the indexes of the two workers that store a file. Workers are numbered site by site.
 

@@ -1,0 +1,1 @@
+"""Deploys the cluster of the benchmarks at scale on a list of machines."""
