@@ -99,9 +99,9 @@ def check_saved_ranges(arguments):
     """Fail if a worker has processed events again after a view had shown them."""
     records = iter_log_records(arguments.logs, arguments.record.stem)
     calls = count_repeated_calls(np.load(arguments.record)["shown_times"], records)
-    print(f"{calls.call_count:,} calls on {calls.read_fraction:.2%} of the events; {len(calls.redone)} had been saved")
+    print(f"{calls.call_count:,} calls, {calls.repeated_count:,} repeated, {len(calls.redone)} of saved events")
     print(*calls.redone[:10], sep="\n")
-    sys.exit(bool(calls.redone) or calls.read_fraction < 1)
+    sys.exit(bool(calls.redone))
 
 
 def print_timeline(settings, query_id):

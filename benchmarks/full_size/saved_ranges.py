@@ -17,7 +17,7 @@ class RepeatedCalls(NamedTuple):
     """`redone` has the log records of the calls that started over `DUPLICATE_SECONDS` after a view had their events."""
 
     call_count: int
-    read_fraction: float  # The calls' events, over the query's.
+    repeated_count: int
     redone: list[dict]
 
 
@@ -50,11 +50,13 @@ def iter_log_records(paths, query_id):
 
 
 def count_repeated_calls(shown_times, records):
-    """The machines' clocks must agree."""
-    call_count, event_count, redone = 0, 0, []
+    """Raise `AssertionError` if `records` lack a shown cluster, as when a log is absent. The clocks must agree."""
+    ranges, is_logged, redone = [], np.zeros(shown_times.shape, bool), []
     for record in records:
-        call_count, event_count = call_count + 1, event_count + record["stop"] - record["start"]
-        times = shown_times[_get_clusters(record["file"], record["start"], record["stop"])]
-        if (delay := record["time"] - times.min(initial=np.inf)) > DUPLICATE_SECONDS:
+        ranges.append((record["file"], record["start"], record["stop"]))
+        is_logged[clusters := _get_clusters(*ranges[-1])] = True
+        if (delay := record["time"] - shown_times[clusters].min(initial=np.inf)) > DUPLICATE_SECONDS:
             redone.append(record | {"delay": round(float(delay), 1)})
-    return RepeatedCalls(call_count, event_count / (shown_times.size * CLUSTER_SIZE), redone)
+    if absent_count := np.count_nonzero(np.isfinite(shown_times) & ~is_logged):
+        raise AssertionError(f"the logs have no call for {absent_count} shown clusters")
+    return RepeatedCalls(len(ranges), len(ranges) - len(set(ranges)), redone)

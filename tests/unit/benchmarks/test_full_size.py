@@ -2,12 +2,15 @@
 
 import copy
 
+import numpy as np
 import pytest
 
 import livehist
 from benchmarks.full_size.analysis import ViewChecker, build_edited_analysis
 from benchmarks.full_size.bare_loop import measure_scan
 from benchmarks.full_size.data import CLUSTER_SIZE, count_sites, link_files, write_sources
+from benchmarks.full_size.saved_ranges import SavedRanges, count_repeated_calls
+from benchmarks.full_size.skim import check_summary, compute_expected_summary
 
 
 @pytest.fixture(scope="module")
@@ -42,3 +45,23 @@ def test_checker_accepts_the_result_and_finds_a_moved_entry_or_a_changed_bit(sou
     view.outputs["occupancy"].fill([0.1, 0.2], [0.1, 0.2], weight=[0.01, -0.01])
     with pytest.raises(AssertionError, match="projection"):
         checker.check_view(view)
+
+
+def test_lost_coverage_redone_events_and_absent_logs_are_found():
+    name, saved_ranges = "large/part000001.root", SavedRanges(2, 2 * CLUSTER_SIZE)
+    saved_ranges.add_coverage([livehist.EventRange("large", name, 0, CLUSTER_SIZE)])
+    with pytest.raises(AssertionError, match="lost 1 clusters"):
+        saved_ranges.add_coverage([livehist.EventRange("large", name, CLUSTER_SIZE, 2 * CLUSTER_SIZE)])
+    shown_at = saved_ranges.shown_times[1, 0]
+    records = [{"file": name, "start": 0, "stop": CLUSTER_SIZE, "time": shown_at + delay} for delay in (-9, -1, 3)]
+    assert count_repeated_calls(saved_ranges.shown_times, records) == (3, 2, [records[2] | {"delay": 3}])
+    with pytest.raises(AssertionError, match="no call for 1 shown"):
+        count_repeated_calls(saved_ranges.shown_times, [])
+
+
+def test_skim_check_finds_a_row_that_moved_to_another_file():
+    summary = np.tile(compute_expected_summary(CLUSTER_SIZE), 3)
+    check_summary(summary, CLUSTER_SIZE)
+    summary[0] += [1, 0, -1]
+    with pytest.raises(AssertionError, match=r"2 files, such as \[0, 2\]"):
+        check_summary(summary, CLUSTER_SIZE)
