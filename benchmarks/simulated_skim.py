@@ -51,6 +51,7 @@ from livehist.model.files import FileRecord, StorageRoot
 from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
+from livehist.tasks import map_bounded
 from livehist.transport.credentials import Credentials
 from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
@@ -176,9 +177,12 @@ class SkimWorker(TimedExecutors):
         self.chunk_count += 1
         return await self._write_part(job, chunks[0], [compute_checksum(chunks[0].file.name)])
 
+    def set_splits(self, job_id, splits):
+        """The rows of a simulated chunk do not depend on its splits."""
+
     async def execute_located_run(self, spec, run_id):
         try:
-            contents = [await self._read_part(part.file) for part in spec.chunks[0].file.friends]
+            contents = await map_bounded(self._read_part, [part.file for part in spec.chunks[0].file.friends], 12)
         except ReadError as error:
             return RunResult(printed_text=str(error))
         return await self._write_part(spec.job, spec.chunks[0], [item for content in contents for item in content])
@@ -266,7 +270,10 @@ def choose_lost_workers(states, worker_count):
     rng, lost = random.Random(1), set()
 
     def add_workers(indexes):
-        if all((index + 1) % worker_count not in lost | indexes and (index - 1) % worker_count not in lost for index in indexes):
+        if all(
+            (index + 1) % worker_count not in lost | indexes and (index - 1) % worker_count not in lost
+            for index in indexes
+        ):
             lost.update(indexes)
 
     for _, replicas in states.values():
@@ -307,7 +314,11 @@ def watch_skim(cluster, client, query, arguments):
     masters = [psutil.Process(node.pid) for node in cluster.nodes if node.role == "master"]
     print("masters' process IDs:", *(master.pid for master in masters), flush=True)
     cpu_seconds, start_time, saved_seconds = dict.fromkeys(masters, 0.0), time.monotonic(), None
-    initial_seconds, printed_at, previous = {item: sum(item.cpu_times()[:2]) for item in masters}, 0.0, dict(cpu_seconds)
+    initial_seconds, printed_at, previous = (
+        {item: sum(item.cpu_times()[:2]) for item in masters},
+        0.0,
+        dict(cpu_seconds),
+    )
     while not (info := query.get_info()).status.is_final and time.monotonic() < start_time + arguments.timeout:
         time.sleep(0.5)
         for master in masters:
@@ -324,7 +335,9 @@ def watch_skim(cluster, client, query, arguments):
     if info.status.value != "complete":
         raise SystemExit(f"the skim is not complete; missing: {query.get_view().missing[:3]}")
     if saved_seconds is not None:
-        print(f"all chunks saved after {saved_seconds:.0f} s; masters' CPU until then {running_cpu_seconds:.0f} s", end="")
+        print(
+            f"all chunks saved after {saved_seconds:.0f} s; masters' CPU until then {running_cpu_seconds:.0f} s", end=""
+        )
         print(f", and afterwards {sum(cpu_seconds.values()) - running_cpu_seconds:.0f} s")
 
 
@@ -332,7 +345,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--workers", type=int, default=480)
     parser.add_argument("--parts", type=int, default=64_000)
-    parser.add_argument("--part-bytes", type=int, default=3 << 20, help="nominal; parts under 2 MiB are combined")
+    parser.add_argument("--part-bytes", type=int, default=500_000, help="nominal; parts under 2 MiB are combined")
     parser.add_argument("--chunk-seconds", type=float, default=0.6)
     parser.add_argument("--processes", type=int, default=12, help="processes that simulate the workers")
     parser.add_argument("--faults", action=argparse.BooleanOptionalAction, default=True)
@@ -343,7 +356,9 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     with contextlib.ExitStack() as resources:
-        cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(SITES), 0, master_count=3))
+        settings = {"master": {"user_quota_bytes": 10**13}}
+        cluster = livehist.LocalCluster(dict.fromkeys(SITES), 0, master_count=3, node_settings=settings)
+        resources.enter_context(cluster)
         command_workers, client = start_workers(cluster, arguments, resources), cluster.connect()
         wait_until(
             lambda: sum(len(site.slots_by_worker) for site in client.get_cluster_status().sites) == arguments.workers

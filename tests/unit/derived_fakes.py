@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from livehist.master.derived.audit import Inventory, References
 from livehist.master.derived.machine import (
+    CheckSavedFiles,
     DerivedMachine,
     RepairFiles,
     RequestDigests,
@@ -44,7 +45,7 @@ class FakeStores:
         self.delays_repairs = self.delays_attempts = self.has_reader = False
         self.delayed_commands, self.recomputed_ranks = [], []
         self.is_draining_by_root, self.error = {}, ""
-        self.now, self.restart_count = 0.0, 0
+        self.now, self.restart_count, self.audit_count = 0.0, 0, 0
         self.max_copy_count = None  # Per repair, as on a slow link.
         self.attach_nodes(*roots.split())
 
@@ -91,7 +92,7 @@ class FakeStores:
 
     def _find_references(self):
         blobs = frozenset(str(file.replicas) for file in self.manifest_files)
-        return {"query": References("user", blobs, 1 if self.saved_files else None, self.is_running)}
+        return {"query": References("user", blobs, len(self.saved_files) or None, self.is_running)}
 
     def _execute_command(self, command):
         match command:
@@ -104,10 +105,15 @@ class FakeStores:
                 digests = {"query": compute_listing_digest(self.disks[root])} if self.disks[root] else {}
                 self.machine.receive_digests(root, digests, self.now)
             case TakeInventory(query_id, references, roots):
+                self.audit_count += 1
                 roots = roots.union(*(file.replicas for file in self.saved_files + self.manifest_files))
                 listings = {root: set(self.disks[root]) if root in self.nodes else None for root in sorted(roots)}
                 inventory = Inventory(references, self.manifest_files, self.saved_files, listings, error=self.error)
                 self.machine.receive_inventory(query_id, inventory, self.now)
+            case CheckSavedFiles(query_id, _, checked_names):
+                files = [file for file in self.saved_files if file.name not in checked_names]
+                are_whole = all(file.name in self.disks[root] for file in files for root in file.replicas)
+                self.machine.finish_check(query_id, files if are_whole else None, self.now)
             case RepairFiles(query_id):
                 self.machine.finish_repair(query_id, self._repair_files(command), self.now)
             case UpdateManifests(query_id, _, moved, restarts_jobs):

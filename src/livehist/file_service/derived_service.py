@@ -76,8 +76,9 @@ class DerivedService:
                 self._is_draining = is_draining
                 groups = itertools.groupby(sorted(await self._store.list_files()), parse_query_id)
                 return encode({query_id: compute_listing_digest(names) for query_id, names in groups})
-            case ListStoredFiles(query_id):
-                return encode(await self._store.list_files(query_id))
+            case ListStoredFiles(query_id, names):
+                stored_names = await self._store.list_files(query_id)
+                return encode(stored_names if names is None else sorted(set(names).intersection(stored_names)))
             case VerifyStoredFiles(files):
                 return encode(await self._store.list_corrupt_files(files))
             case DeleteStoredFiles(names):

@@ -120,7 +120,9 @@ class Leader:
         self._stores = SiteStores(network, self._machine.children)
         references = ReferenceIndex(self.catalog, self._table)
         self._term_log, self._foreign_sites = TermLog(store, settings.admin_token), ForeignSites()
-        self._derived = manager.DerivedManager(store, self._term_log, references, self._stores, self.tasks)
+        self._derived = manager.DerivedManager(
+            store, self._term_log, references, self._stores, self.tasks, self._list_finished_ranks
+        )
         self._receiver = PartialReceiver(self._machine.incarnation, self._announce_batch, self._accept_batch)
         self._runner = QueryRunner(
             self._table,
@@ -298,6 +300,13 @@ class Leader:
             for job_id, record in telemetry.records.items():
                 if job := self._machine.jobs.get(job_id):
                     job.times.workers.set_record(telemetry.worker, record, history)
+
+    def _list_finished_ranks(self, query_id: str) -> list[int] | None:
+        committer = self._runner.committers.get(query_id)
+        if committer is None or not (committer.job.has_plan and self._machine.has_all_reports):
+            return None
+        chunks = committer.job.ledger.claimed | committer.job.ledger.received
+        return [chunk.rank for chunk in committer.job.plan.build_chunks(chunks)]
 
     def _get_committer(self, job_id: str) -> Committer:
         return self._runner.committers[self._machine.jobs[job_id].spec.query_id]

@@ -67,7 +67,7 @@ class ColumnNotes(Struct, frozen=True, array_like=True):
     is_revised: bool = False
 
 
-class DerivedPart(Struct, frozen=True, array_like=True):
+class DerivedPart(Struct, frozen=True, array_like=True, gc=False):
     """A file that is durable in each of its replicas. It was computed from entry `start` on of the chunk with `rank`.
 
     `source_key` is the content key of the chunk's file. Parts with equal `encoding` and `type_key` can be combined;
@@ -133,8 +133,12 @@ def build_file_name(query_id: str, tag: JobTag, position: tuple[int, int, int], 
         raise InvalidRequestError(f"the path {label!r:.300} exceeds {MAX_LABEL_LENGTH} characters after URL encoding")
     rank, start, number = position
     attempt = f"{tag.token}{min(tag.number, 0xFFFFFFFF):08x}{secrets.token_hex(5)}"
-    rank_text = f"{rank:07d}" if rank < 9_999_999 else f"9999999{rank:010d}"  # Stored names have seven digits.
-    return f"{query_id}/{rank_text}-{start:012d}-{number:06d}-{attempt}-{suffix}"
+    return f"{format_rank(query_id, rank)}-{start:012d}-{number:06d}-{attempt}-{suffix}"
+
+
+def format_rank(query_id: str, rank: int) -> str:
+    """Return what `parse_rank` gives for the chunk's files. Stored names have seven digits."""
+    return f"{query_id}/{rank:07d}" if rank < 9_999_999 else f"{query_id}/9999999{rank:010d}"
 
 
 def rename_file(file_name: str, query_id: str, tag: JobTag, rank: int) -> str:

@@ -82,9 +82,10 @@ class DigestStoredFiles(Message):
 
 
 class ListStoredFiles(Message):
-    """The result is an encoded `list[str]` of logical names."""
+    """The result is an encoded `list[str]` of logical names: all of the query's, or only those among `names`."""
 
     query_id: str
+    names: list[str] | None = None
 
 
 class VerifyStoredFiles(Message):

@@ -11,6 +11,7 @@ from livehist.transport.interface import Network
 
 MAX_AGE_SECONDS = 2.0
 _CACHED_RESPONSE_COUNT = 256
+_CACHED_ROOT_COUNT = 1024
 
 
 class RootDirectory:
@@ -20,9 +21,13 @@ class RootDirectory:
         self._responses: TTLCache[tuple[tuple[str, ...], str], dict[str, list[str]]] = TTLCache(
             _CACHED_RESPONSE_COUNT, MAX_AGE_SECONDS, get_time
         )
+        self._servers_by_root: TTLCache[str, list[str]] = TTLCache(_CACHED_ROOT_COUNT, MAX_AGE_SECONDS, get_time)
 
     async def locate_roots(self, roots: tuple[str, ...] = ()) -> dict[str, list[str]]:
         """Return the addresses that serve `roots` at any site or, by default, those of all roots of this site."""
+        known_servers = {root: self._servers_by_root.get(root) for root in roots}
+        if roots and None not in known_servers.values():
+            return {root: addresses for root, addresses in known_servers.items() if addresses}
         return await self._request_servers(roots, writer_root="")
 
     async def locate_remote_stores(self, writer_root: str, excluded_roots: tuple[str, ...]) -> dict[str, list[str]]:
@@ -34,4 +39,5 @@ class RootDirectory:
             request = LocateRoots(roots, writer_root)
             response = await self._network.call(self.get_parent_address(), request, timeout=SILENCE_TIMEOUT)
             servers = self._responses[roots, writer_root] = response.get_message(RootServers).servers_by_root
+            self._servers_by_root.update({root: servers.get(root, []) for root in roots if not writer_root})
         return servers

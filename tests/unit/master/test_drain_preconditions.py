@@ -52,10 +52,10 @@ async def test_one_of_five_masters_is_drained_only_if_three_others_vote(voters, 
 @pytest.mark.parametrize("is_other_restarting", [False, True])
 @run_with_virtual_clock
 async def test_lack_of_nodes_fails_a_drain_at_once_unless_another_node_is_restarting(is_other_restarting):
-    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
+    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet(), lambda _: None)
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(is_needed=lambda root: root.endswith("b"), take_commands=lambda now: [])
-    derived._machine.list_unsaved_query_ids.return_value = []
+    derived._machine.list_unsaved_files.return_value = {}
     derived._machine.placement.diversity = Diversity(copy_count=1)
     site, network = mock.Mock(), mock.Mock(call=mock.AsyncMock(return_value=Response(DrainProgress(True), b"")))
     site.name = "site"
@@ -77,10 +77,13 @@ async def test_drain_fails_only_after_an_error_that_outlasts_a_restart(error, ex
     def find_drain_error(root):
         return None if 30 <= get_time() - start_time < 40 else error
 
-    derived, start_time = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet()), get_time()
+    derived, start_time = (
+        DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet(), lambda _: None),
+        get_time(),
+    )
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
-    derived._machine.list_unsaved_query_ids.return_value = []
+    derived._machine.list_unsaved_files.return_value = {}
     derived._machine.placement.diversity = Diversity(copy_count=2)
     with pytest.raises(InvalidRequestError, match=error[-16:]):
         while not await derived.is_drained("a"):
@@ -101,10 +104,10 @@ async def test_drain_continues_if_its_worker_leaves_the_site_during_a_poll():
 
 async def poll_drain(find_drain_error, expects_nodes, poll_seconds=0.25, restart_drain=None):
     """Return after 1,000 polls, unless the drain fails."""
-    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet())
+    derived = DerivedManager(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock(), TaskSet(), lambda _: None)
     derived._update_machine = mock.Mock()
     derived._machine = mock.Mock(find_drain_error=find_drain_error, take_commands=lambda now: [])
-    derived._machine.list_unsaved_query_ids.return_value = []
+    derived._machine.list_unsaved_files.return_value = {}
     derived._machine.restart_drain.side_effect = restart_drain
     derived._machine.placement.diversity = Diversity(copy_count=2)
     for _ in range(1000):

@@ -1,5 +1,6 @@
 """One comparison of the files of a query that are referenced with those that the stores hold."""
 
+import functools
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -88,11 +89,13 @@ class Audit:
         }
         urgent_names = {file.name for file in new_files or ()}
         silent_roots = inventory.names_by_root.keys() - self.names_by_root.keys()
-        self._settled_names = self._find_settled_names(urgent_names)
+        self._settled_names = self._find_settled_names()
         self._unsettled_files = [file for file in self.files if file.name not in self._settled_names]
         for name, file in self._file_by_name.items():
             if name not in self._settled_names and (holders := self.list_holders(name)):
                 self._plan_repair(file, holders, silent_roots, name in urgent_names, now)
+            elif name in urgent_names:
+                self._plan_verification(file, self.list_holders(name), is_required=True)
 
     def list_holders(self, name: str) -> list[str]:
         """Return the listed roots with a copy that is not known to be corrupt."""
@@ -175,25 +178,23 @@ class Audit:
             and holders.isdisjoint(file.replicas)
         ]
 
-    def _find_settled_names(self, urgent_names: set[str]) -> set[str]:
-        """Return the files that are on exactly their recorded replicas, and need neither a move nor a verification.
+    def _find_settled_names(self) -> set[str]:
+        """Return the files that are on exactly their recorded replicas, need no move, and have no suspect copy.
 
         Most files are, so this pass decides the cost of a large audit.
         """
         states, placement = self._states, self._placement
         if states.suspects_all:
             return set()
-        unsettled_names = urgent_names.union(states.suspect_names, (name for _, name in states.corrupt))
-        unsettled_roots, min_count = (
-            placement.draining_roots | states.suspect_roots,
-            max(placement.diversity.copy_count, MIN_COPY_COUNT),
-        )
+        unsettled_names = states.suspect_names.union(name for _, name in states.corrupt)
+
+        @functools.cache  # A writer sends its files to the same few nodes.
+        def are_settled(holders: tuple[str, ...], replicas: tuple[str, ...]) -> bool:
+            is_placed = set(holders) == set(replicas) and placement.is_sufficient(holders)
+            return is_placed and states.suspect_roots.isdisjoint(holders)
+
         for file in self.files:
-            holders = self._roots_by_name[file.name]
-            is_placed = (
-                len(holders) >= min_count and set(holders) == set(file.replicas) and placement.is_spread(holders)
-            )
-            if not (is_placed and unsettled_roots.isdisjoint(holders)):
+            if not are_settled(tuple(self._roots_by_name[file.name]), file.replicas):
                 unsettled_names.add(file.name)
         return self._file_by_name.keys() - unsettled_names
 
@@ -213,9 +214,12 @@ class Audit:
         for target in targets:
             if target not in holders and target not in silent_roots:
                 self.copies.append(Copy(file, self._choose_source(name, holders, target), target))
-        needs_verification = is_urgent or not set(self._roots_by_name[name]).issubset(targets)
+        self._plan_verification(file, holders, is_urgent or not set(self._roots_by_name[name]).issubset(targets))
+
+    def _plan_verification(self, file: FileRecord, holders: list[str], is_required: bool) -> None:
+        states, name = self._states, file.name
         for root in holders:
-            is_due = not states.is_verified(root, name) and (needs_verification or states.is_suspect(root, name))
+            is_due = not states.is_verified(root, name) and (is_required or states.is_suspect(root, name))
             if is_due and self._can_verify_more(root):
                 self.unverified_files[root].append(file)
                 self._verified_bytes[root] += file.size

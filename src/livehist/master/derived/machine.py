@@ -2,7 +2,7 @@
 
 A query's files are audited when their references change, when a store's digest of their names differs from that of
 the last audit, when a copy is suspect, and before they are published. A store is asked for its digests at each new
-incarnation of its node.
+incarnation of its node. The commits of a running query cause only a check of their own files, unless one lacks a copy.
 """
 
 import itertools
@@ -17,7 +17,7 @@ from livehist.master.derived import placement
 from livehist.master.derived.audit import Audit, Copy, Inventory, References, ReplicasByName
 from livehist.master.derived.placement import CopyPlacement, Diversity, StoreNode, hash_text
 from livehist.master.derived.publication import Publication, Task
-from livehist.master.derived.query_files import QueryFiles, RepairOutcome
+from livehist.master.derived.query_files import FILES_PER_SECOND, QueryFiles, RepairOutcome
 from livehist.model.derived import JobTag, PartsByTarget, compute_listing_digest, parse_job_tag, parse_query_id
 from livehist.model.files import FileRecord
 
@@ -47,6 +47,17 @@ class TakeInventory(NamedTuple):
     query_id: str
     references: References
     roots: set[str]
+
+
+class CheckSavedFiles(NamedTuple):
+    """Look for the saved files of `references` other than `checked_names` on their replicas.
+
+    Answer with `finish_check`.
+    """
+
+    query_id: str
+    references: References
+    checked_names: set[str]
 
 
 class RepairFiles(NamedTuple):
@@ -84,7 +95,8 @@ class EndPublication(NamedTuple):
     query_id: str
 
 
-Command = RequestDigests | TakeInventory | RepairFiles | UpdateManifests | StartAttempt | EndPublication
+StoreCommand = RequestDigests | TakeInventory | CheckSavedFiles | RepairFiles | UpdateManifests
+Command = StoreCommand | StartAttempt | EndPublication
 
 
 class DerivedMachine:
@@ -136,9 +148,16 @@ class DerivedMachine:
     def holds_files(self, root: str) -> bool:
         return any(root in files.held_names_by_root for files in self._files_by_query.values())
 
-    def list_unsaved_query_ids(self, root: str) -> list[str]:
-        """Return the queries whose next commits may refer to a file on `root`."""
-        return [query_id for query_id, files in self._files_by_query.items() if root in files.unsaved_roots]
+    def list_unsaved_files(self, root: str) -> dict[str, set[str]]:
+        """Return the names of the files on `root` to which the next commits may refer, by query ID."""
+        items = self._files_by_query.items()
+        return {query_id: names for query_id, files in items if (names := files.unsaved_names_by_root.get(root))}
+
+    def abandon_files(self, query_id: str, names: set[str], now: float) -> None:
+        """Let no drain wait for the unsaved files `names`, unless the next audit finds them referenced."""
+        if not (files := self._files_by_query[query_id]).has_publication:
+            files.abandoned_names |= names
+            self._request_audit(query_id, now)
 
     def find_drain_error(self, root: str) -> str | None:
         """Return why the files of `root` are not moving, if that has lasted for several audits."""
@@ -201,9 +220,11 @@ class DerivedMachine:
             if (references := references_by_query.get(query_id, References())) != files.references:
                 if files.references.is_running and not references.is_running:  # Lost attempts have left files anywhere.
                     self._sweep_times |= dict.fromkeys(self.placement.nodes, now)
+                previous = files.references._replace(sequence=references.sequence)
+                is_commit = references.is_running and references == previous
                 files.references = references
                 files.has_publication &= references.is_running
-                self._request_audit(query_id, now + files.audit_interval)
+                self._request_audit(query_id, now + files.audit_interval, is_commit)
 
     def add_publication(self, publication: Publication) -> None:
         self._publications[publication.job.query_id] = publication
@@ -271,6 +292,13 @@ class DerivedMachine:
             )
         )
 
+    def finish_check(self, query_id: str, new_files: list[FileRecord] | None, now: float) -> None:
+        """`new_files` is None unless each replica has confirmed its copy."""
+        self._inventory_count -= 1
+        self._auditing_ids.remove(query_id)
+        if new_files is None or not self._files_by_query[query_id].record_check(new_files, self.placement):
+            self._request_audit(query_id, now)
+
     def finish_repair(self, query_id: str, outcome: RepairOutcome, now: float) -> None:
         files = self._files_by_query[query_id]
         audit = files.audit
@@ -284,7 +312,7 @@ class DerivedMachine:
         if outcome.has_progressed or (publication and outcome.errors and publication.awaits_repair):
             self._request_audit(query_id, now if publication else now + files.audit_interval)
         elif publication or (files.error and not self.placement.draining_roots.isdisjoint(files.needed_roots)):
-            self._request_audit(query_id, now + RETRY_SECONDS)
+            self._request_audit(query_id, now + max(RETRY_SECONDS, files.file_count / FILES_PER_SECOND))
         elif files.error:  # A firewall may keep the copies at another site failing for good.
             self._request_audit(
                 query_id, now + RETRY_SECONDS * min(max(1, files.failed_audit_count - 2), MAX_RETRY_FACTOR)
@@ -360,7 +388,7 @@ class DerivedMachine:
             or (not files.is_audited and root in files.digests_by_root)
             or root in files.held_names_by_root
             or root in files.outdated_roots
-            or (root in self.placement.nodes and root in files.unsaved_roots)
+            or (root in self.placement.nodes and root in files.unsaved_names_by_root)
             or (root in self.placement.nodes and files.digests_by_root.get(root, 0) is None)
         }
 
@@ -396,7 +424,8 @@ class DerivedMachine:
                 logger.warning("keeping %d derived files of query %s, whose job this metadata lacks", count, query_id)
         return surplus
 
-    def _request_audit(self, query_id: str, time: float) -> None:
+    def _request_audit(self, query_id: str, time: float, is_commit: bool = False) -> None:
+        self._files_by_query[query_id].needs_audit |= not is_commit
         self._audit_times[query_id] = min(time, self._audit_times.get(query_id, math.inf))
 
     def _request_audits(self, roots: Iterable[str], now: float) -> None:
@@ -410,6 +439,10 @@ class DerivedMachine:
         self._auditing_ids.add(query_id)
         self._inventory_count += 1
         files.audit_started_at = now
+        if files.may_skip_audit(self.placement):
+            self._commands.append(CheckSavedFiles(query_id, files.references, files.checked_names))
+            return
+        files.needs_audit, files.ignored_names = False, files.abandoned_names
         files.new_files = None if publication is None else publication.unaudited_files
         roots = set(files.digests_by_root).union(*(file.replicas for file in files.new_files or ()))
         self._commands.append(TakeInventory(query_id, files.references, roots))

@@ -8,19 +8,21 @@ import itertools
 import logging
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
 from livehist.errors import InvalidRequestError, LivehistError, ReadError, UnavailableError
 from livehist.master.derived.audit import Copy, Inventory, References
 from livehist.master.derived.machine import (
+    CheckSavedFiles,
     Command,
     DerivedMachine,
     EndPublication,
     RepairFiles,
     RequestDigests,
     StartAttempt,
+    StoreCommand,
     TakeInventory,
     UpdateManifests,
 )
@@ -33,7 +35,7 @@ from livehist.master.derived.stores import SiteStores
 from livehist.master.term_log import TermLog
 from livehist.model.chunks import Chunk
 from livehist.model.codec import decode, encode
-from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget
+from livehist.model.derived import DERIVED_ROOT_PREFIX, PartsByTarget, format_rank, parse_rank
 from livehist.model.derived_messages import (
     DeleteStoredFiles,
     DigestStoredFiles,
@@ -50,6 +52,7 @@ TICK_SECONDS = 0.5
 COPIES_PER_PAIR = 8  # Concurrent ones between two nodes. Each takes several round trips.
 MAX_REPAIR_SECONDS = 10.0  # No copy starts later, since nodes may have returned or left.
 MAX_DRAIN_POLL_SECONDS = 30.0  # A later request belongs to a new drain.
+MAX_UNCLAIMED_SECONDS = 20.0  # A drain waits this long for a site to report the chunks of its unsaved files finished.
 MAX_INLINE_FILE_COUNT = 2000  # An audit takes about 50 microseconds per file.
 
 logger = logging.getLogger(__name__)
@@ -71,11 +74,21 @@ def _is_lack_of_space(error: str) -> bool:
 
 
 class DerivedManager:
-    """The machine changes only in `_steps`. A step in a thread does not change its `placement`."""
+    """The machine changes only in `_steps`. A step in a thread does not change its `placement`.
+
+    `list_finished_ranks` returns those of a query's chunks whose outputs await a commit, or None if they are unknown.
+    """
 
     def __init__(
-        self, store: FencedStore, term_log: TermLog, references: ReferenceIndex, stores: SiteStores, tasks: TaskSet
+        self,
+        store: FencedStore,
+        term_log: TermLog,
+        references: ReferenceIndex,
+        stores: SiteStores,
+        tasks: TaskSet,
+        list_finished_ranks: Callable[[str], list[int] | None],
     ) -> None:
+        self._list_finished_ranks = list_finished_ranks
         self._machine = DerivedMachine(term_log.has_job)
         self._store = store
         self._references = references
@@ -85,9 +98,8 @@ class DerivedManager:
         self._end_events: dict[Publication, asyncio.Event] = {}  # Of the open publications.
         self._polled_at_by_root: dict[str, float] = {}  # By a drain.
         self._drain_deadlines: dict[str, float] = {}  # By root: until then, its drain waits for restarting nodes.
-        self._error_deadlines: dict[
-            str, float
-        ] = {}  # By root: until then, a brief outage can explain its drain's error.
+        self._error_deadlines: dict[str, float] = {}  # By root: until then, a brief outage can explain its error.
+        self._unclaimed_since_by_root: dict[str, dict[str, float]] = {}  # Of its unsaved files, by query ID.
         self._waiting_roots: set[str] = set()  # At their drain's last poll, another node was expected back.
         self.awaited_query_ids: set[str] = set()  # A drain waits for their commits. The leader removes them.
         self._attempts: dict[StartAttempt, asyncio.Task[PartsByTarget | str]] = {}
@@ -139,6 +151,7 @@ class DerivedManager:
             machine.restart_drain(root, now)
             self._drain_deadlines[root] = now + MAX_ABSENCE_SECONDS
             self._error_deadlines.pop(root, None)
+            self._unclaimed_since_by_root.pop(root, None)
         if expects_nodes:
             self._waiting_roots.add(root)
         elif root in self._waiting_roots:  # The nodes that have returned may have space.
@@ -161,8 +174,24 @@ class DerivedManager:
             if now >= deadline or (_is_lack_of_space(error) and not expects_nodes):
                 return f"{name} is not drained, since {error}; remove the cause, and drain it again"
         self._polled_at_by_root[root] = now
-        self.awaited_query_ids.update(machine.list_unsaved_query_ids(root))
+        self._await_unsaved_files(root, now)
         return False
+
+    def _await_unsaved_files(self, root: str, now: float) -> None:
+        """A file whose outputs were lost would otherwise delay the drain until its chunk has run again."""
+        names_by_query = self._machine.list_unsaved_files(root)
+        self.awaited_query_ids.update(names_by_query)
+        previous_times, times = self._unclaimed_since_by_root.pop(root, {}), dict[str, float]()
+        for query_id, names in names_by_query.items():
+            ranks, prefixes = self._list_finished_ranks(query_id), set(map(parse_rank, names))
+            if ranks is None or any(format_rank(query_id, rank) in prefixes for rank in ranks):
+                continue
+            if now < (unclaimed_since := previous_times.get(query_id, now)) + MAX_UNCLAIMED_SECONDS:
+                times[query_id] = unclaimed_since
+            else:
+                self._machine.abandon_files(query_id, names, now)
+        if times:
+            self._unclaimed_since_by_root[root] = times
 
     def is_running(self, query_id: str) -> bool:
         return self._references.is_running(query_id)
@@ -234,7 +263,7 @@ class DerivedManager:
                 case _:
                     self._tasks.spawn(self._execute_command(command))
 
-    async def _execute_command(self, command: RequestDigests | TakeInventory | RepairFiles | UpdateManifests) -> None:
+    async def _execute_command(self, command: StoreCommand) -> None:
         machine, add_step = self._machine, self._steps.add_step
         match command:
             case RequestDigests(root, is_draining):
@@ -245,6 +274,10 @@ class DerivedManager:
                 is_large = isinstance(inventory, Inventory) and inventory.record_count > MAX_INLINE_FILE_COUNT
                 add_step(self._update_machine)
                 add_step(functools.partial(machine.receive_inventory, query_id, inventory), is_large)
+            case CheckSavedFiles(query_id):
+                new_files = await self._check_saved_files(command)
+                add_step(self._update_machine)
+                add_step(functools.partial(machine.finish_check, query_id, new_files))
             case RepairFiles(query_id):
                 outcome = await self._repair_files(command)
                 is_large = command.record_count > MAX_INLINE_FILE_COUNT
@@ -282,9 +315,22 @@ class DerivedManager:
             return Inventory(references, manifest_files, saved_files, names_by_root, has_record, next(iter(errors), ""))
         return errors[-1]
 
-    async def _list_files(self, root: str, query_id: str) -> set[str] | None:
+    async def _check_saved_files(self, command: CheckSavedFiles) -> list[FileRecord] | None:
+        """Return the unchecked files, if all their replicas have them."""
+        (query_id, references, checked_names), names_by_root = command, defaultdict[str, list[str]](list)
+        with _log_failure(f"load the derived files of query {query_id}"):
+            saved_files = await self._references.load_saved_files(query_id, references)
+            for file in (files := [file for file in saved_files if file.name not in checked_names]):
+                for root in file.replicas:
+                    names_by_root[root].append(file.name)
+            listings = await run_all(self._list_files(root, query_id, names) for root, names in names_by_root.items())
+            if listings == list(map(set, names_by_root.values())):
+                return files
+        return None
+
+    async def _list_files(self, root: str, query_id: str, names: list[str] | None = None) -> set[str] | None:
         with _log_failure(f"list the files of {root}"):
-            return decode(await self._stores.call_store(root, ListStoredFiles(query_id)), set[str])
+            return decode(await self._stores.call_store(root, ListStoredFiles(query_id, names)), set[str])
         return None
 
     async def _repair_files(self, command: RepairFiles) -> RepairOutcome:

@@ -102,7 +102,7 @@ class CopyPlacement:
                 candidates.append(root)
         return candidates
 
-    def spans_sites(self, roots: list[str]) -> bool:
+    def spans_sites(self, roots: Collection[str]) -> bool:
         """Return whether those of `roots` that are attached are at several sites."""
         return len({self.nodes[root].site for root in roots if root in self.nodes}) > 1
 
@@ -176,7 +176,13 @@ class CopyPlacement:
                 candidates += _rotate_list(list(filter(is_free, roots)), states.failure_counts_by_site[site])[:1]
         return list(dict.fromkeys(candidates))
 
-    def is_spread(self, roots: list[str]) -> bool:
+    def is_sufficient(self, roots: Collection[str]) -> bool:
+        """Return whether a file with copies on `roots` needs no other."""
+        has_all_copies = len(roots) >= max(self.diversity.copy_count, MIN_COPY_COUNT)
+        are_usable = all(root in self.nodes and root not in self.draining_roots for root in roots)
+        return has_all_copies and are_usable and self.is_spread(roots)
+
+    def is_spread(self, roots: Collection[str]) -> bool:
         """Return whether `roots` span two sites or, at a single site, two hosts, if the cluster has that many."""
         if not all(root in self.nodes for root in roots):
             return True  # An awaited node is judged when it is back.

@@ -11,17 +11,18 @@ from pyroaring import BitMap
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
 from livehist.catalog.part_types import list_outdated_parts
 from livehist.master.derived.audit import Audit, Copy, ReplicasByName
+from livehist.master.derived.lost_parts import list_lost_chunks, replace_parts
 from livehist.master.derived.placement import MIN_COPY_COUNT
 from livehist.master.derived.query_files import RepairOutcome
 from livehist.model.chunks import Chunk, ChunkPlan
-from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, PartsByTarget, Target, list_part_files, merge_parts
+from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, PartsByTarget, Target, list_part_files
 from livehist.model.derived_messages import CombineParts, RecomputeChunk
 from livehist.model.files import FileRecord
 from livehist.model.queries import Job
 from livehist.model.view import list_missing_ranges
 from livehist.outputs.encoding.partial_codec import Splits
 
-MAX_RUNNING_ATTEMPTS = 128
+MAX_RUNNING_ATTEMPTS = 512
 MAX_ATTEMPTS_PER_TASK = 3
 DUPLICATION_DELAY_SECONDS = 3.0  # Multiplied by the number of a task's attempts.
 RETRY_SECONDS = 2.0
@@ -39,6 +40,7 @@ class Task:
     request: CombineParts | RecomputeChunk
     byte_counts: Counter[str]
     group: PartGroup | None = None  # Of a combination.
+    row_counts: Counter[Target] | None = None  # That a recomputation must give.
     tried_roots: set[str] = field(default_factory=set)
     running_roots: set[str] = field(default_factory=set)
     next_attempt_at: float = -math.inf
@@ -93,6 +95,7 @@ class Publication:
         self._groups_by_name: dict[str, list[PartGroup]] = {}
         self._combined_files: dict[PartGroup, FileRecord | None] = {}
         self._promotion_errors: dict[PartGroup, str] = {}
+        self._recomputed_parts: dict[int, PartsByTarget] = {}  # By rank. They have yet to replace those of `_parts`.
         self._outdated_parts: list[DerivedPart] = []  # Those that an executor could not convert.
         self._failure_counts: Counter[str] = Counter()  # Of the attempts of all tasks, by root.
         self._progressed_at, self._timeout = now, COMBINATION_TIMEOUT
@@ -156,14 +159,10 @@ class Publication:
                 if self._combined_files[task.group] is None:
                     self._skip_equal_promotions(task.group)
             case RecomputeChunk(_, chunk):
-                others = {
-                    target: tuple(part for part in parts if part.rank != chunk.rank)
-                    for target, parts in self._parts.items()
-                }
-                if _count_rows(new_parts := merge_parts(others, result)) != _count_rows(self._parts):
+                if _count_rows(result) != task.row_counts:
                     self._abandon_task(task, "the analysis has returned another number of rows")
                     return
-                self._parts = new_parts
+                self._recomputed_parts[chunk.rank] = result
         self.started_tasks.remove(task)
 
     def receive_audit(
@@ -270,6 +269,7 @@ class Publication:
         }
 
     def _plan_combinations(self, now: float) -> None:
+        self._parts, self._recomputed_parts = replace_parts(self._parts, self._recomputed_parts), {}
         products = group_products(self._parts, self.job.user).items()
         outdated_parts, self._outdated_parts = self._outdated_parts, []
         outdated_parts += (part for _, product in products for part in list_outdated_parts(product.parts))
@@ -302,11 +302,9 @@ class Publication:
         for group, file in list(self._combined_files.items()):
             if file is not None and file.name in lost_names:
                 del self._combined_files[group]
-        ranks = {part.rank for parts in self._parts.values() for part in parts if part.file.name in lost_names}
-        for chunk in (*self._plan.chunks, *self._empty_chunks):
-            if chunk.rank in ranks:
-                request = RecomputeChunk(self.job, chunk, tuple(self._splits.get(chunk.index, ())))
-                self._queued_tasks.append(Task(request, _count_bytes_by_root([chunk.file])))
+        for chunk, row_counts in list_lost_chunks(self._parts, [*self._plan.chunks, *self._empty_chunks], lost_names):
+            request = RecomputeChunk(self.job, chunk, tuple(self._splits.get(chunk.index, ())))
+            self._queued_tasks.append(Task(request, _count_bytes_by_root([chunk.file]), row_counts=row_counts))
 
     def _list_files(self, groups: list[PartGroup]) -> list[FileRecord]:
         return [file for group in groups for file in list_group_files(group, self._combined_files.get(group))]
@@ -314,9 +312,13 @@ class Publication:
     def _assign_tasks(
         self, slots_by_root: Mapping[str, int], busy_counts: Counter[str], now: float
     ) -> Iterator[tuple[Task, str]]:
-        """One attempt may always run, so that other publications cannot starve this one."""
+        """One attempt may always run, so that other publications cannot starve this one.
+
+        A running task gets a duplicate only once no other is queued.
+        """
         running_count = sum(len(task.running_roots) for task in self.started_tasks)
-        due_tasks = deque(task for task in self.started_tasks if task.next_attempt_at <= now)
+        tasks = (task for task in self.started_tasks if not (self._queued_tasks and task.running_roots))
+        due_tasks = deque(task for task in tasks if task.next_attempt_at <= now)
         while due_tasks or (self._queued_tasks and running_count < MAX_RUNNING_ATTEMPTS):
             if not due_tasks:
                 self.started_tasks.append(self._queued_tasks.popleft())

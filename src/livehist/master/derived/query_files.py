@@ -42,12 +42,17 @@ class QueryFiles:
     outdated_roots: set[str] = field(default_factory=set)  # Those of the manifests that are being replaced.
     dispensable_roots: set[str] = field(default_factory=set)  # Draining ones whose files have a copy that stays.
     missing_copies: set[tuple[str, str]] = field(default_factory=set)  # Each (root, name) is absent or corrupt.
-    unsaved_roots: set[str] = field(default_factory=set)  # With a file that the query may still save or publish.
+    # The files that the query may still save or publish.
+    unsaved_names_by_root: dict[str, set[str]] = field(default_factory=dict)
+    abandoned_names: frozenset[str] = frozenset()  # Unsaved ones whose outputs no site has.
+    ignored_names: frozenset[str] = frozenset()  # `abandoned_names` when the last audit started.
     has_publication: bool = False  # From its start until the query has ended.
     states: CopyStates = field(default_factory=CopyStates)
     late_suspect_names: set[str] = field(default_factory=set)  # The running repair's outcome may be older.
     known_names: set[str] = field(default_factory=set)  # Referenced during this term, but of no job in the history.
-    file_count: int = 0  # At the last audit.
+    checked_names: set[str] = field(default_factory=set)  # The saved files that an audit or a check has seen.
+    needs_audit: bool = True  # Otherwise only commits have happened since the last one.
+    file_count: int = 0  # At the last audit or check.
     failed_audit_count: int = 0
     error: str = ""
     scrub_at: float = math.inf
@@ -69,6 +74,24 @@ class QueryFiles:
     def next_audit_at(self) -> float:
         return self.audit_started_at + self.audit_interval
 
+    def may_skip_audit(self, placement: CopyPlacement) -> bool:
+        """Return whether a check of the newly saved files suffices. A drain must also know the unsaved ones."""
+        is_draining = not placement.draining_roots.isdisjoint(self.digests_by_root)
+        return self.is_audited and not (self.needs_audit or self.has_publication or is_draining)
+
+    def record_check(self, files: list[FileRecord], placement: CopyPlacement) -> bool:
+        """`files` are newly saved, and on all their replicas. Return False, and change nothing, if that is too few."""
+        replica_lists = {file.replicas for file in files}
+        roots = set[str]().union(*replica_lists)
+        has_changed = any(placement.get_change_time(root) > self.audit_started_at for root in roots)
+        if has_changed or not all(map(placement.is_sufficient, replica_lists)):
+            return False
+        self.checked_names.update(file.name for file in files)
+        self.file_count += len(files)
+        self.needed_roots |= roots
+        self.digests_by_root |= dict.fromkeys(roots)
+        return True
+
     def list_unavailable_files(self, files: list[FileRecord], attached_roots: Container[str]) -> list[FileRecord]:
         """Return those of the query's `files` of which no attached node has an intact copy."""
         return [
@@ -84,6 +107,7 @@ class QueryFiles:
         """`error` is empty afterwards unless the audit must be repeated."""
         self.audit, self.new_files, self.is_audited = None, None, not audit.inventory.error
         self.file_count = len(audit.files)
+        self.checked_names = {file.name for file in audit.inventory.saved_files if self.references.is_running}
         refusing_roots = {copy.target_root for copy in outcome.failed_copies if copy not in outcome.unreadable_copies}
         has_progressed = outcome.has_progressed or not refusing_roots <= self.states.failed_targets  # Others remain.
         self._record_outcome(audit, outcome, placement)
@@ -134,20 +158,21 @@ class QueryFiles:
                 self.dispensable_roots -= holders
             if staying_count < MIN_COPY_COUNT:  # The record may name another draining holder instead.
                 self.held_names_by_root |= dict.fromkeys(holders & placement.draining_roots, file.name)
-        self.unsaved_roots = self._find_unsaved_roots(audit)
+        self.unsaved_names_by_root = self._find_unsaved_files(audit)
         self.digests_by_root |= dict.fromkeys(audit.inventory.names_by_root)
         for root, names in audit.names_by_root.items():
             self.digests_by_root[root] = compute_listing_digest(names)
             if not names and root not in self.needed_roots:
                 del self.digests_by_root[root]
 
-    def _find_unsaved_roots(self, audit: Audit) -> set[str]:
+    def _find_unsaved_files(self, audit: Audit) -> dict[str, set[str]]:
         """Before the publication, an unreferenced file of a saved chunk is that of an attempt which has lost."""
         if not self.references.is_running and self.references == audit.inventory.references:
-            return set()
+            return {}
         saved_ranks = set() if self.has_publication else {parse_rank(file.name) for file in audit.inventory.saved_files}
-        names = {name for name in audit.list_unreferenced_names() if parse_rank(name) not in saved_ranks}
-        return {root for root, listing in audit.names_by_root.items() if not names.isdisjoint(listing)}
+        unreferenced_names = audit.list_unreferenced_names() - self.ignored_names
+        names = {name for name in unreferenced_names if parse_rank(name) not in saved_ranks}
+        return {root: names & listing for root, listing in audit.names_by_root.items() if not names.isdisjoint(listing)}
 
     def _list_obstacles(self, audit: Audit, placement: CopyPlacement) -> list[str]:
         """Return the reasons, other than failed calls, for which the audit must be repeated."""

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
@@ -24,7 +23,8 @@ from livehist.model.derived_messages import (
 from livehist.model.files import FileRecord
 from livehist.transport.interface import Network
 
-MAX_CONCURRENT_CALLS = 16  # Of one type, to one site.
+MAX_CONCURRENT_CALLS = 128  # Of one type, to one site. Each occupies only the disks of one or two nodes.
+MAX_CROSS_SITE_COPIES = 16  # To one site. They share its links.
 
 
 class SiteStores:
@@ -33,9 +33,7 @@ class SiteStores:
     def __init__(self, network: Network, sites: Mapping[str, Child]) -> None:
         self._network = network
         self._sites = sites
-        self._permits = defaultdict[tuple[str, type, bool], asyncio.Semaphore](
-            lambda: asyncio.Semaphore(MAX_CONCURRENT_CALLS)
-        )
+        self._permits: dict[tuple[str, type, bool, int], asyncio.Semaphore] = {}
 
     def list_nodes(self) -> dict[str, StoreNode]:
         nodes = {}
@@ -53,20 +51,21 @@ class SiteStores:
     def locate_roots(self, roots: Iterable[str]) -> dict[str, list[str]]:
         return {root: site.capacity.servers_by_root[root] for root in roots if (site := self._find_site(root))}
 
-    async def call_store(self, root: str, message: StoreRequest, is_urgent: bool = False) -> Buffer:
+    async def call_store(
+        self, root: str, message: StoreRequest, is_urgent: bool = False, max_count: int = MAX_CONCURRENT_CALLS
+    ) -> Buffer:
         """Executor requests and downloads are limited by their callers. Urgent calls have permits of their own."""
-        site = self._get_site(root)
-        is_exempt = isinstance(message, ExecutorRequest | DownloadBlock)
-        async with contextlib.nullcontext() if is_exempt else self._permits[site.name, type(message), is_urgent]:
+        key = self._get_site(root).name, type(message), is_urgent, max_count
+        permits = self._permits.setdefault(key, asyncio.Semaphore(max_count))
+        async with contextlib.nullcontext() if isinstance(message, ExecutorRequest | DownloadBlock) else permits:
             return await call_store(self._network, self._get_site(root).report.address, RelayCall(root, message))
 
     async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str, is_urgent: bool) -> None:
-        address = self._get_site(source_root).capacity.servers_by_root[source_root][0]
-        await self.call_store(
-            target_root,
-            CopyFile(replace(file, replicas=(source_root,)), address, user, MAX_CONCURRENT_CALLS),
-            is_urgent,
-        )
+        site = self._get_site(source_root)
+        address = site.capacity.servers_by_root[source_root][0]
+        request = CopyFile(replace(file, replicas=(source_root,)), address, user, MAX_CROSS_SITE_COPIES)
+        max_count = MAX_CONCURRENT_CALLS if site is self._get_site(target_root) else MAX_CROSS_SITE_COPIES
+        await self.call_store(target_root, request, is_urgent, max_count)
 
     async def duplicate_files(self, root: str, file_by_new_name: dict[str, FileRecord], user: str) -> None:
         address = next(iter(self.locate_roots([root]).get(root, ())), "")

@@ -63,6 +63,7 @@ class DraftBuilder:
         results, query_id = self._results, self._query_id
         async with self._lock:
             delta = await self._take_sum(batches)
+            derived = await previous.add_parts(results, query_id, delta)
             is_checkpoint = (
                 previous.byte_count <= CHECKPOINT_SIZE_RATIO * delta.byte_count + SMALL_CHECKPOINT_BYTES
                 or blob_count >= MAX_BLOB_COUNT + previous.byte_count // MAX_PART_BYTES
@@ -74,7 +75,7 @@ class DraftBuilder:
             content = batches[0].partial if is_one_batch else await results.encode(query_id, handle, is_last)
             if not is_checkpoint:
                 handle = await results.merge_into_copy(query_id, [previous.handle, delta])
-            total = await Total.from_handle(results, query_id, handle, previous.has_dataset_totals)
+            total = await Total.from_handle(results, query_id, handle, previous.has_dataset_totals, derived)
         event_count_by_site: Counter[str] = Counter()
         for batch in batches:
             event_count_by_site[batch.site] += batch.event_count

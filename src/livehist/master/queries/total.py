@@ -11,7 +11,7 @@ from livehist.master.queries.records import QueryState
 from livehist.merging.handles import PartialHandle
 from livehist.merging.store import ResultStore
 from livehist.model.codec import Buffer
-from livehist.model.derived import PartsByTarget
+from livehist.model.derived import PartsByTarget, merge_parts
 from livehist.outputs.dataset_totals import sum_datasets
 from livehist.outputs.encoding.partial_codec import Splits
 from livehist.outputs.encoding.segment_groups import is_segment_group
@@ -38,10 +38,21 @@ class Total:
 
     @classmethod
     async def from_handle(
-        cls, results: ResultStore, query_id: str, handle: PartialHandle, has_dataset_totals: bool = False
+        cls,
+        results: ResultStore,
+        query_id: str,
+        handle: PartialHandle,
+        has_dataset_totals: bool = False,
+        derived: PartsByTarget | None = None,
     ) -> Self:
+        """A caller that knows the `derived` parts of `handle` saves their transfer from its merge process."""
         shown = await results.compute(query_id, sum_datasets, [handle]) if has_dataset_totals else handle
-        return cls(handle, shown, *await results.read(query_id, _describe_total, handle))
+        heap_bytes, parts, splits = await results.read(query_id, _describe_total, handle, derived is None)
+        return cls(handle, shown, heap_bytes, derived or parts, splits)
+
+    async def add_parts(self, results: ResultStore, query_id: str, delta: PartialHandle) -> PartsByTarget | None:
+        """Return `derived` with the parts of `delta`, or None if this total has none."""
+        return merge_parts(self.derived, await results.read(query_id, _get_parts, delta)) if self.derived else None
 
     @property
     def has_dataset_totals(self) -> bool:
@@ -74,5 +85,9 @@ async def load_partial(results: ResultStore, blobs: ReplicatedBlobStore, state: 
     return handle
 
 
-def _describe_total(partial: Partial) -> tuple[int, PartsByTarget, Splits]:
-    return partial.count_heap_bytes(), partial.derived, partial.splits
+def _describe_total(partial: Partial, includes_parts: bool) -> tuple[int, PartsByTarget, Splits]:
+    return partial.count_heap_bytes(), partial.derived if includes_parts else {}, partial.splits
+
+
+def _get_parts(partial: Partial) -> PartsByTarget:
+    return partial.derived

@@ -1,10 +1,11 @@
 """What a publication asks of a worker's executors: to combine small parts, or to recompute lost ones."""
 
+import contextlib
 import itertools
 
 from msgspec.structs import replace
 
-from livehist.errors import UnavailableError
+from livehist.errors import LivehistError, UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.derived import PartsByTarget, list_part_files
@@ -27,6 +28,8 @@ def _describe_failure(result: RunResult) -> str:
 async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget | None:
     if isinstance(request, RecomputeChunk):
         return await _recompute_chunk(pool, directory, request)
+    with contextlib.suppress(LivehistError):  # The reads of the parts then need no call to the leader.
+        await directory.locate_roots(tuple(sorted({root for part in request.parts for root in part.file.replicas})))
     return await combine_parts(pool, request)
 
 

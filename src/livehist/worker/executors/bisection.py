@@ -65,6 +65,8 @@ async def _run_parts(chunk: Chunk, splits: Splits, run_ranges: RunRanges, total:
                 entries = splits[chunk.index] = new_entries
                 continue
         if result.partial is None:
+            if result.printed_text and not (result.usage.chunk_count or result.failures):
+                total.usage.chunk_count -= 1  # A startup error, such as a full derived store, is no attempt.
             return total
         if partial is None:
             partial = result.partial

@@ -42,6 +42,7 @@ from livehist.outputs.encoding.partial_codec import Splits
 from livehist.system import hung_paths
 from livehist.tasks import limit_running_time
 from livehist.transport.interface import Network
+from livehist.worker.derived.part_reads import PartReads
 from livehist.worker.derived.run_files import DerivedStorage, RunFiles
 from livehist.worker.executors.bisection import run_with_bisection
 from livehist.worker.executors.code_store import CodeStore
@@ -369,7 +370,8 @@ class ExecutorPool:
                 spec = self._reads.add_hints(run.build_spec(part_index))
                 if run.may_hold and sum_settings.is_enabled and executor.is_readable and part_index is None:
                     spec = replace(spec, max_held_bytes=sum_settings.max_bytes)
-                executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files)
+                friends = PartReads(spec, self._friend_reader.serve_read)
+                executor.requests.handler = functools.partial(self._serve_request, run, spec, servers, files, friends)
                 find_division = run.find_division if part_index is None else None
                 supervisor = RunSupervisor(executor, spec, self._settings, sum_settings, find_division)
                 with files.watch_scratch_disk(run.job):
@@ -423,7 +425,13 @@ class ExecutorPool:
         raise UnavailableError(f"none has started within {timeout:g} s")
 
     async def _serve_request(
-        self, run: RunState, spec: RunSpec, servers: Mapping[str, str], files: RunFiles, request: FileRequest
+        self,
+        run: RunState,
+        spec: RunSpec,
+        servers: Mapping[str, str],
+        files: RunFiles,
+        friends: PartReads,
+        request: FileRequest,
     ) -> list[Buffer]:
         if isinstance(request, ReadConsole):
             return await run.executor.relay_console(self.consoles_by_job_id.get(run.job.id)) if run.executor else []
@@ -433,7 +441,7 @@ class ExecutorPool:
             await files.serve_write(spec, request)
             return []
         if request.friend_index is not None:
-            return await self._friend_reader.serve_read(spec, request)
+            return await friends.serve_read(request)
         return await self._reads.serve_read(spec.append_next_chunk(), servers, request)
 
     async def _wait_for_resources(self, run: RunState) -> None:
