@@ -259,6 +259,6 @@ def test_sample_with_another_output_does_not_keep_its_own_skim_silently(run_samp
 
     run, _ = run_samples
     run(functools.partial(write_regions, EVENT_COUNT))
-    run(functools.partial(write_unless_empty, "all_{}", EVENT_COUNT))
+    run(lambda events: livehist.Snapshot({"id": events.id}, f"all_{events.metadata['dataset']}"))
     with pytest.raises(QueryFailedError, match="skim_1' would keep its earlier rows while others"):
         run(functools.partial(write_regions, 50), output_directory="parts")

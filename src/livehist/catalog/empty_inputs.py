@@ -70,6 +70,23 @@ def add_new_datasets(parts_by_target: PartsByTarget, new_parts: PartsByTarget, o
     }
 
 
+def omits_empty_skims(input_name: str, targets: Iterable[Target], empty_targets: Iterable[Target] | None) -> bool:
+    """Return whether the analysis that wrote `targets` returns a skim of `input_name` only if that has rows.
+
+    `empty_targets` are those of its call on no events of that input. If that has raised, nothing is known.
+    """
+    names = {target.name for target in targets if (target.kind, target.source) == ("snapshot", input_name)}
+    return empty_targets is not None and not names.issubset(target.name for target in empty_targets)
+
+
+def describe_omitted_skim(name: str) -> str:
+    return (
+        f"the data set {name!r} would keep its earlier rows while others that were written with it are replaced. The "
+        "analysis omits a Snapshot without rows, so this one may now be empty; return each Snapshot even if it has "
+        "no rows, which also shows that the analysis no longer writes this one, or delete that data set"
+    )
+
+
 def describe_stale_dataset(name: str, input_name: str) -> str:
     return (
         f"the data set {name!r} would keep its earlier rows: {input_name!r} now has no event to process, and the "

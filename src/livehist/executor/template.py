@@ -189,7 +189,9 @@ class Template:
             status = protocol.SharedStatus.from_buffer(memory)
             run_channel, read_channel = map(BlockingChannel, channel_descriptors)
             if is_spare:
-                warm_up.prefault_memory(self._sample, run_channel.wait_until_readable)
+                warm_up.prefault_memory(
+                    self._sample, run_channel.wait_until_readable, not self._settings.defers_warm_up
+                )
             assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)

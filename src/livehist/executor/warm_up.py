@@ -67,10 +67,10 @@ def warm_up_libraries() -> None:
         get_decoder(message_type)
 
 
-def prefault_memory(sample: SampleRun, wait_for_assignment: Callable[[float], bool]) -> None:
-    """In a spare, copy the template's pages that every analysis writes to. On a quiet node, also fault in a heap."""
+def prefault_memory(sample: SampleRun, wait_for_assignment: Callable[[float], bool], has_heap: bool) -> None:
+    """In a spare, copy the template's pages that every analysis writes to. On a quiet node, it `has_heap` too."""
     sample.run_scan()
-    if not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
+    if has_heap and not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
         blocks: list[object] = []
         while len(blocks) * HUGE_PAGE_BYTES < _SPARE_HEAP_BYTES and not wait_for_assignment(0):
             blocks.append(np.ones(HUGE_PAGE_BYTES, np.uint8))

@@ -21,7 +21,13 @@ from livehist.catalog.derived import (
     group_targets,
     list_group_files,
 )
-from livehist.catalog.empty_inputs import SkippedInputs, describe_skipped_dataset, describe_stale_dataset
+from livehist.catalog.empty_inputs import (
+    SkippedInputs,
+    describe_omitted_skim,
+    describe_skipped_dataset,
+    describe_stale_dataset,
+    omits_empty_skims,
+)
 from livehist.catalog.replacement import (
     SkimSource,
     SourceFile,
@@ -132,6 +138,27 @@ def _check_skipped_inputs(
                 if skipped.is_stale(name, input_names):
                     raise QueryFailedError(describe_skipped_dataset(str(paths[name]), min(input_names)))
     return siblings
+
+
+def check_omitted_skims(
+    parts: PartsByTarget,
+    sources_by_input: Mapping[str, Sources],
+    call_without_events: Callable[[str], PartsByTarget | None],
+    directory: Path,
+) -> None:
+    """Raise if a skim in `directory` whose sibling `parts` replace may be absent from them only for lack of rows."""
+    manifests = {path.parent: _read_manifest(path.parent) for path in _list_readable_manifests(directory)}
+    ids_by_path = {path: {item.query_id, *item.joint_query_ids} - {""} for path, item in manifests.items()}
+    written_paths = {_locate_dataset(directory, target.name) for target in parts if target.kind == "snapshot"}
+    replaced_ids = set[str]().union(*(ids_by_path.get(path, ()) for path in written_paths))
+    source_names = set[str]().union(*map(_list_source_names, sources_by_input.values()))
+    for path, manifest in manifests.items():
+        is_omitted = manifest.input_names and path not in written_paths and replaced_ids & ids_by_path[path]
+        is_covered = _list_source_names(Sources(manifest.sources, manifest.skims)) <= source_names
+        if is_omitted and is_covered and any(file.entry_count for file in manifest.files):
+            for name in _list_earlier_inputs(manifest, sources_by_input)[:1]:
+                if omits_empty_skims(name, parts, call_without_events(name)):
+                    raise QueryFailedError(describe_omitted_skim(str(path)))
 
 
 def _list_earlier_inputs(manifest: _Manifest, sources_by_input: Mapping[str, Sources]) -> list[str]:

@@ -40,6 +40,7 @@ from livehist.file_service.derived_store import DirectoryStore
 from livehist.local.console import Console
 from livehist.local.derived import (
     DEFAULT_DERIVED_DIRECTORY,
+    check_omitted_skims,
     check_stale_datasets,
     export_datasets,
     load_friend,
@@ -197,6 +198,12 @@ class _LocalRun:
             elif partial is None or self._plan.all_chunks:
                 silent_inputs.append(chunk.dataset)
         return parts, silent_inputs
+
+    def call_without_events(self, files_by_dataset: FilesByDataset, name: str) -> PartsByTarget | None:
+        """Return the derived files of a call for the input `name`, or None if it raises."""
+        [chunk] = build_empty_chunks(self._plan, {name: files_by_dataset[name][0]})
+        partial = self._pool.execute_run(RunSpec(self._job, [chunk], [self._prepare_file(chunk)])).partial
+        return None if partial is None else partial.derived
 
     def build_result(self, name: str, submitted_at: float) -> View:
         info = QueryInfo(
@@ -369,6 +376,9 @@ def run_local(
             check_stale_datasets(job, parts, {name: all_files[name] for name in silent_inputs}, location, derived_path)
         if parts and not run.missing_chunks_by_reason:
             sources = {name: trace_sources(files, location, options) for name, files in files_by_dataset.items()}
+            check_omitted_skims(
+                parts, sources, functools.partial(run.call_without_events, files_by_dataset), derived_path
+            )
             pool.export_datasets(job, sources, parts, derived_path)
     finally:
         pool.end_job(job)

@@ -277,9 +277,7 @@ class DerivedMachine:
         audit = files.audit = Audit(inventory, files.new_files, self.placement, files.states, files.moved, now)
         if not audit.unverified_files:
             files.states.clear_suspicions(audit.names_by_root)
-        files.known_names.update(
-            file.name for file in audit.files if not self._has_job(parse_job_tag(file.name), False)
-        )
+        self._record_known_names(files, audit.files)
         surplus = {}
         if inventory.references == files.references and not files.references.is_running and not inventory.error:
             surplus = self._take_surplus(query_id, audit)
@@ -296,7 +294,8 @@ class DerivedMachine:
         """`new_files` is None unless each replica has confirmed its copy."""
         self._inventory_count -= 1
         self._auditing_ids.remove(query_id)
-        if new_files is None or not self._files_by_query[query_id].record_check(new_files, self.placement):
+        self._record_known_names(files := self._files_by_query[query_id], new_files or [])
+        if new_files is None or not files.record_check(new_files, self.placement):
             self._request_audit(query_id, now)
 
     def finish_repair(self, query_id: str, outcome: RepairOutcome, now: float) -> None:
@@ -413,6 +412,10 @@ class DerivedMachine:
                 files.scrub_at = now + SCRUB_INTERVAL_SECONDS
                 files.states.suspect_all()
                 self._request_audit(query_id, now)
+
+    def _record_known_names(self, files: QueryFiles, records: list[FileRecord]) -> None:
+        names = {record.name for record in records} - files.checked_names
+        files.known_names.update(name for name in names if not self._has_job(parse_job_tag(name), False))
 
     def _take_surplus(self, query_id: str, audit: Audit) -> dict[str, list[str]]:
         known_names, has_record = self._files_by_query[query_id].known_names, audit.inventory.has_record

@@ -317,12 +317,17 @@ class Publication:
         A running task gets a duplicate only once no other is queued.
         """
         running_count = sum(len(task.running_roots) for task in self.started_tasks)
-        tasks = (task for task in self.started_tasks if not (self._queued_tasks and task.running_roots))
-        due_tasks = deque(task for task in tasks if task.next_attempt_at <= now)
+        free_count = sum(max(0, count - busy_counts[root]) for root, count in slots_by_root.items())
+        due_tasks = deque(task for task in self.started_tasks if task.next_attempt_at <= now)
         while due_tasks or (self._queued_tasks and running_count < MAX_RUNNING_ATTEMPTS):
             if not due_tasks:
                 self.started_tasks.append(self._queued_tasks.popleft())
             task = due_tasks.popleft() if due_tasks else self.started_tasks[-1]
+            may_duplicate = free_count > 0 and not self._queued_tasks and len(task.tried_roots) < MAX_ATTEMPTS_PER_TASK
+            if task.running_roots and not may_duplicate:
+                continue
+            if running_count and free_count <= 0 and not task.tried_roots:
+                return
             roots = [root for root in slots_by_root if root not in task.tried_roots]
             if not roots or len(task.tried_roots) >= MAX_ATTEMPTS_PER_TASK:
                 if not task.running_roots:
@@ -342,7 +347,7 @@ class Publication:
             task.running_roots.add(root)
             task.next_attempt_at = now + DUPLICATION_DELAY_SECONDS * len(task.tried_roots)
             busy_counts[root] += 1
-            running_count += 1
+            running_count, free_count = running_count + 1, free_count - 1
             yield task, root
 
     def _retry_or_abandon_task(self, task: Task, untried_roots: list[str], now: float) -> None:

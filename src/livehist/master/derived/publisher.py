@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Container, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from cachetools import LRUCache
@@ -14,9 +14,11 @@ from livehist.catalog.empty_inputs import (
     SkippedInputs,
     add_new_datasets,
     build_empty_chunks,
+    describe_omitted_skim,
     describe_skipped_dataset,
     describe_stale_dataset,
     list_empty_inputs,
+    omits_empty_skims,
 )
 from livehist.catalog.names import CatalogEntry
 from livehist.catalog.sibling_skims import Siblings
@@ -57,6 +59,10 @@ def _check_metadata_size(query: StoredQuery, targets_by_name: dict[str, list[Tar
                 f"the query's {len(targets_by_name)} data sets would inherit more than "
                 f"{MAX_METADATA_BYTES_PER_QUERY:,} bytes of metadata; pass large values as variables or files"
             )
+
+
+def _get_call_timeout(job: Job) -> float:
+    return max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
 
 
 async def _run_with_views(
@@ -133,6 +139,10 @@ class Publisher:
         targets_by_name = group_targets(parts, query.user)
         processed_inputs = {name for name, chunks in job.plan.chunks_by_dataset.items() if chunks}
         self._check_stale_datasets(query, parts, processed_inputs)
+        if not await _run_with_views(
+            self._check_omitted_skims(query, job, parts, processed_inputs), query, is_interrupted
+        ):
+            return False
         published = self.list_published_names(query)
         publication = Publication(job.spec, job.plan, parts, total.splits, published, get_time(), empty_chunks)
         async with contextlib.AsyncExitStack() as resources:
@@ -158,9 +168,14 @@ class Publisher:
     async def _build_empty_chunks(self, query: StoredQuery, plan: ChunkPlan, parts: PartsByTarget) -> list[Chunk]:
         """A user without derived data needs no call, unless the query writes or reads some."""
         names = set(list_empty_inputs(plan, parts))
-        inputs = [info for info in query.definition.datasets if info.name in names]
-        if not inputs or not (parts or query.holds_derived_files or self._list_own_datasets(query.user)):
+        if not names or not (parts or query.holds_derived_files or self._list_own_datasets(query.user)):
             return []
+        return await self._build_chunks_without_events(query, plan, names)
+
+    async def _build_chunks_without_events(
+        self, query: StoredQuery, plan: ChunkPlan, names: Container[str]
+    ) -> list[Chunk]:
+        inputs = [info for info in query.definition.datasets if info.name in names]
         manifests = {info.name: await self._catalog.get_manifest(info.manifest_blob) for info in inputs}
         return build_empty_chunks(plan, {name: item.files[0] for name, item in manifests.items() if item.files})
 
@@ -168,7 +183,7 @@ class Publisher:
         self, query: StoredQuery, job: Job, chunks: list[Chunk], parts: PartsByTarget
     ) -> PartsByTarget:
         """Return `parts` with the data sets of `chunks`. Raise `OutputError` if an earlier run has written more."""
-        timeout = max(job.options.unavailable_timeout, MIN_UNAVAILABLE_TIMEOUT)
+        timeout = _get_call_timeout(job)
         results = await map_bounded(
             lambda chunk: self._manager.run_empty_chunk(job, chunk, timeout), chunks, MAX_CONCURRENT_DATASETS
         )
@@ -195,6 +210,30 @@ class Publisher:
             is_kept = origin.kind != "files" and info.name not in names and info.event_count
             if is_kept and skipped.is_stale(info.name, origin.sources):
                 raise OutputError(describe_skipped_dataset(info.name, min(origin.sources)))
+
+    async def _check_omitted_skims(
+        self, query: StoredQuery, job: ClusterJob, parts: PartsByTarget, processed_inputs: set[str]
+    ) -> bool:
+        """Return True, or raise if a skim whose sibling the query replaces may be absent only for lack of rows."""
+        names = group_targets(parts, query.user)
+        siblings = self._build_siblings(query, names, processed_inputs)
+        skim_by_input = {
+            min(origin.sources): info.name
+            for info, origin in self._list_own_datasets(query.user)
+            if origin.kind == "snapshot" and info.name not in names and info.event_count
+            if origin.sources
+            and processed_inputs.issuperset(origin.sources)
+            and siblings.has_replaced_sibling(info.name)
+        }
+
+        async def check_input(chunk: Chunk) -> None:
+            empty_parts = await self._manager.run_empty_chunk(job.spec, chunk, _get_call_timeout(job.spec))
+            if omits_empty_skims(chunk.dataset, parts, empty_parts):
+                raise OutputError(describe_omitted_skim(skim_by_input[chunk.dataset]))
+
+        chunks = await self._build_chunks_without_events(query, job.plan, skim_by_input)
+        await map_bounded(check_input, chunks, MAX_CONCURRENT_DATASETS)
+        return True
 
     def _list_sources(self, query: StoredQuery, name: str, targets: list[Target]) -> set[str]:
         """A source of the earlier version stays one if it is an input of the query, even if it gives no row."""
