@@ -135,3 +135,19 @@ if __name__ == "__main__":
     for ufunc_name in UFUNC_NAMES:
         start_pool().submit(check_bit_patterns, ufunc_name, step=1).result()
         print(f"{ufunc_name} is equal")
+
+
+@pytest.mark.parametrize("dtype", ["i1", "u4", ">i4", "i8", "u8", "f4"])
+@pytest.mark.parametrize("shape", [(200, 2), (200, 1), (50, 2, 2), (0, 2)])
+@pytest.mark.parametrize("scale", [1, 2**61])
+def test_unique_rows_equal_those_of_numpy(dtype, shape, scale):
+    rows = (np.random.default_rng(0).integers(-3, 3, shape) * scale).astype(dtype)
+
+    def describe_results():
+        results = [np.unique(rows, bool(flags & 1), bool(flags & 2), bool(flags & 4), axis=0) for flags in range(8)]
+        arrays = [array for item in results for array in (item if type(item) is tuple else [item])]
+        return [(array.dtype, array.shape, array.tobytes()) for array in arrays]
+
+    expected = describe_results()
+    with patches.install_fast_loops():
+        assert describe_results() == expected

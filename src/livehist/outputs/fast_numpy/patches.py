@@ -6,8 +6,10 @@ from typing import Any
 
 import numpy as np
 from numpy._core import _multiarray_umath
+from numpy.lib import _arraysetops_impl
 
-from livehist.environment.library_patches import is_patching_enabled
+from livehist.environment.library_patches import is_patching_enabled, patch_attributes
+from livehist.outputs.fast_numpy.unique_rows import find_unique_rows
 from livehist.outputs.kernels.calls import UFUNC_NAMES, load_kernel
 
 _REPLACE_LOOP_INDEX = 30  # Of `PyUFunc_ReplaceLoopBySignature` in the table of the C API.
@@ -33,6 +35,8 @@ def install_fast_loops() -> ExitStack:
     another C library, differs in thousands of these values.
     """
     restorations = ExitStack()
+    if is_patching_enabled("numpy"):
+        restorations.enter_context(patch_attributes({(_arraysetops_impl, "_unique1d"): find_unique_rows}))
     samples = np.random.default_rng(0).uniform(-4, 4, (2, _PROBE_LENGTH)).astype(np.float32)
     for name in UFUNC_NAMES if is_patching_enabled("numpy") else ():
         ufunc = getattr(np, name)
