@@ -204,11 +204,15 @@ class Client:
         return {name: list(item.files) for name, item in self.resolve_datasets(parse_fileset(fileset)).items()}
 
     def resolve_datasets(
-        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool = False, max_events: int | None = None
+        self,
+        datasets: Mapping[str, DatasetSpec],
+        skips_unreadable: bool = False,
+        max_events: int | None = None,
+        while_waiting: Callable[[], object] = int,
     ) -> dict[str, ResolvedFiles]:
-        """Scan for `coffea.Runner`, which needs the files before it can build its analysis."""
+        """Scan for `coffea.Runner`, which needs the files before it submits. Call `while_waiting` meanwhile."""
         resolved = {}
-        for name, response in self._scan_datasets(datasets, skips_unreadable, max_events).items():
+        for name, response in self._scan_datasets(datasets, skips_unreadable, max_events, while_waiting).items():
             files = list(self._plans.get_manifest(blob := _get_manifest_blob(response)))
             resolution = decode(response.payload, messages.Resolution)
             resolved[name] = ResolvedFiles(blob, files, resolution, datasets[name].metadata)
@@ -292,10 +296,15 @@ class Client:
         list_names = functools.cache(lambda: {info.name for info in self._fetch_datasets(has_metadata=False)})
         metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
-        request, artifacts = build_submission(analysis, files, modules, environment, requirements)
+        friend_names = parse_friend_names(friends)
+        needs_all_files = entries is not None or friend_names or query_options.fraction or query_options.empty_files
+        max_events = None if needs_all_files else query_options.max_events
+        get_submission = functools.cache(lambda: build_submission(analysis, files, modules, environment, requirements))
+        manifest_by_dataset = self._resolve_files(unregistered, max_events, get_submission)
+        request, artifacts = get_submission()
         request.name = str(name or request.name)
         request.metadata_by_dataset, request.options = metadata_by_dataset, query_options
-        request.friends = parse_friend_names(friends)
+        request.friends = friend_names
         attached = select_inline_artifacts(artifacts)
         if entries is not None:
             request.entries_digest = _attach_artifact(attached, parse_entries(entries))
@@ -303,13 +312,8 @@ class Client:
             request.boundaries_digest = _attach_artifact(attached, boundaries)
             request.options = replace(query_options, plan_version=FIXED_CHUNKS_PLAN_VERSION)
         request.skipped_files = truncate_problems(list(map(str, skipped_files)), MAX_REPORTED_PROBLEMS)
-        request.manifest_by_dataset = {key: item.manifest_blob for key, item in resolved.items()}
+        request.manifest_by_dataset = {key: item.manifest_blob for key, item in resolved.items()} | manifest_by_dataset
         if unregistered:
-            needs_all_files = (
-                entries is not None or request.friends or query_options.fraction or query_options.empty_files
-            )
-            max_events = None if needs_all_files else query_options.max_events
-            request.manifest_by_dataset |= self._resolve_files(unregistered, max_events)
             with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.
                 return self._send_submission(request, attached, artifacts)
             request.request_id = secrets.token_hex(16)  # The previous ID would get the stored refusal.
@@ -418,13 +422,19 @@ class Client:
             ["Data set", "Files", "Events", "Owner"], datasets
         )
 
-    def _resolve_files(self, datasets: Mapping[str, DatasetSpec], max_events: int | None) -> dict[str, str]:
+    def _resolve_files(
+        self, datasets: Mapping[str, DatasetSpec], max_events: int | None, while_waiting: Callable[[], object] = int
+    ) -> dict[str, str]:
         """Scan the files of unregistered `datasets`, and return the manifest blob of each."""
-        responses = self._scan_datasets(datasets, False, max_events)
+        responses = self._scan_datasets(datasets, False, max_events, while_waiting)
         return {name: _get_manifest_blob(response) for name, response in responses.items()}
 
     def _scan_datasets(
-        self, datasets: Mapping[str, DatasetSpec], skips_unreadable: bool, max_events: int | None
+        self,
+        datasets: Mapping[str, DatasetSpec],
+        skips_unreadable: bool,
+        max_events: int | None,
+        while_waiting: Callable[[], object],
     ) -> dict[str, Response]:
         def resolve_dataset(name: str) -> Response:
             payload = _encode_patterns(datasets[name].patterns)
@@ -432,9 +442,11 @@ class Client:
 
         pool = ThreadPoolExecutor(MAX_CONCURRENT_SCANS)
         try:
-            return dict(zip(datasets, pool.map(resolve_dataset, datasets), strict=True))
+            responses = pool.map(resolve_dataset, datasets)
+            while_waiting()
+            return dict(zip(datasets, responses, strict=True))
         finally:
-            pool.shutdown(wait=False)  # An interrupt or error must not wait for the other scans.
+            pool.shutdown(wait=False, cancel_futures=True)  # An interrupt or error must not wait for the other scans.
 
     def _run_scan(self, request: Message, payload: list[Buffer], report_progress: ReportProgress | None) -> Response:
         """Poll for the outcome of `request`, and repeat it if the leader that ran the scan is lost."""

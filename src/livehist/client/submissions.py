@@ -5,7 +5,7 @@ import os
 import secrets
 from collections.abc import Iterable, Mapping
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,13 +14,24 @@ from livehist.client.sources import describe_source, identify_submitter
 from livehist.environment.requirements import RequirementsArgument, load_requirements
 from livehist.model.client_messages import MissingArtifacts, Queries, Submit
 from livehist.model.codec import encode
-from livehist.model.fileset_paths import FILESET_PATHS_FILE
 from livehist.model.queries import QueryInfo, QueryOptions
 from livehist.system.garbage_collection import pause_garbage_collection
 
 # Artifacts up to this total are sent unasked, which costs less than the round trip to learn that they are missing.
 INLINE_ARTIFACT_BYTES = 256 << 10
 UPLOAD_BATCH_BYTES = 64 << 20
+
+
+class Submission(NamedTuple):
+    """A request without data sets and options, and its artifacts by digest. `submit` accepts it as the analysis."""
+
+    request: Submit
+    artifacts: dict[str, bytes]
+
+    def add_file(self, path: str, content: bytes) -> "Submission":
+        digest, code = hashlib.sha256(content).hexdigest(), self.request.code
+        request = replace(self.request, code=replace(code, files=(*code.files, (path, digest))))
+        return Submission(request, self.artifacts | {digest: content})
 
 
 @pause_garbage_collection()  # One full collection takes 0.2 s in a process that has imported coffea.
@@ -30,8 +41,9 @@ def build_submission(
     modules: Iterable[str | ModuleType] = (),
     environment: Mapping[str, str | None] | None = None,
     requirements: RequirementsArgument = None,
-) -> tuple[Submit, dict[str, bytes]]:
-    """Return a request without data sets and options, and its artifacts by digest."""
+) -> Submission:
+    if isinstance(analysis, Submission):
+        return analysis
     # Imported here because clients that only inspect the cluster should start quickly.
     from livehist.environment.profile import get_profile
     from livehist.shipping.bundle import build_bundle
@@ -42,10 +54,7 @@ def build_submission(
     request = Submit(secrets.token_hex(8), name, code, {}, QueryOptions(), get_profile())
     request.source, request.submitter = describe_source(analysis, code), identify_submitter()
     request.code_key, request.requirements = compute_code_key(code, artifacts), load_requirements(requirements)
-    if hasattr(type(analysis), "__livehist_fileset_paths__") and (paths := analysis.__livehist_fileset_paths__):
-        artifacts[digest := hashlib.sha256(paths).hexdigest()] = paths
-        request.code = replace(code, files=(*code.files, (FILESET_PATHS_FILE, digest)))
-    return request, artifacts
+    return Submission(request, artifacts)
 
 
 def select_inline_artifacts(artifacts: Mapping[str, bytes]) -> dict[str, bytes]:

@@ -15,7 +15,7 @@ from coffea.processor import ProcessorABC
 
 from livehist.coffea.errors import ExceptionClasses, is_caused_by
 from livehist.errors import InvalidRequestError
-from livehist.model.codec import decode, encode
+from livehist.model.codec import decode
 from livehist.model.failures import SkippedChunkError
 from livehist.model.files import FileRecord
 from livehist.model.fileset_paths import FILESET_PATHS_FILE, DatasetPaths
@@ -101,12 +101,12 @@ class ProcessorAnalysis:
     """Calls `processor`, a `ProcessorABC` or a function, with NanoEvents. `run_local` and `Client.submit` accept it.
 
     With `lists_columns`, it returns {"output": the processor's output, "columns": coffea's names of the buffers read}.
-    A chunk that raises one of `skipped_classes` is listed as missing.
+    A chunk that raises one of `skipped_classes` is listed as missing. With `has_fileset_paths`, the query ships
+    `FILESET_PATHS_FILE`.
     """
 
     _marks_booleans = True
     _has_fileset_paths = False
-    __livehist_fileset_paths__: bytes | None = None  # `build_submission` ships it as a file.
     _skipped_classes: ExceptionClasses = ()
 
     def __init__(
@@ -115,7 +115,7 @@ class ProcessorAnalysis:
         schema: Any = NanoAODSchema,
         entries: Mapping[str, FilesetEntry] | None = None,
         *,
-        paths_by_dataset: Mapping[str, DatasetPaths] | None = None,
+        has_fileset_paths: bool = False,
         lists_columns: bool = False,
         iteritems_options: Mapping[str, Any] | None = None,
         skipped_classes: ExceptionClasses = (),
@@ -131,11 +131,7 @@ class ProcessorAnalysis:
         self._entries = entries or {}
         self._lists_columns = lists_columns
         self._skipped_classes = skipped_classes
-        self._has_fileset_paths = paths_by_dataset is not None
-        self.__livehist_fileset_paths__ = encode(paths_by_dataset) if paths_by_dataset else None
-
-    def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "__livehist_fileset_paths__"}
+        self._has_fileset_paths = has_fileset_paths
 
     def __call__(self, events: Any) -> Any:
         # Imported here because only executors need the readers, which take a second to load their kernels.

@@ -8,7 +8,7 @@ import sys
 import uuid
 import warnings
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Self
 
 import numpy as np
@@ -119,6 +119,7 @@ class Fileset:
         self.paths_by_dataset: dict[str, DatasetPaths] = {}
         self.resolved: dict[str, ResolvedFiles] = {}
         self._datasets = datasets
+        self._plain_metadata = {name: _select_plain_metadata(name, item.metadata) for name, item in datasets.items()}
 
     @classmethod
     def parse(cls, source: Any, treename: str | None, max_pattern_count: int | None = None) -> Self:
@@ -127,13 +128,19 @@ class Fileset:
         datasets = parse_runner_fileset(source, treename).items()
         return cls({name: item._replace(patterns=item.patterns[:max_pattern_count]) for name, item in datasets})
 
-    def scan_files(self, client: "Client", skipped_classes: ExceptionClasses, max_events: int | None = None) -> None:
+    def scan_files(
+        self,
+        client: "Client",
+        skipped_classes: ExceptionClasses,
+        max_events: int | None = None,
+        while_waiting: Callable[[], object] = int,
+    ) -> None:
         """Find the files, except those with errors of `skipped_classes`, and most after the first `max_events`."""
         datasets = {
-            name: DatasetSpec(list(map(_resolve_pattern, patterns)), _select_plain_metadata(name, metadata))
-            for name, (patterns, metadata, _) in self._datasets.items()
+            name: DatasetSpec(list(map(_resolve_pattern, patterns)), self._plain_metadata[name])
+            for name, (patterns, *_) in self._datasets.items()
         }
-        resolved = client.resolve_datasets(datasets, skips_unreadable=True, max_events=max_events)
+        resolved = client.resolve_datasets(datasets, True, max_events, while_waiting)
         problems = [f"data set {name}: {text}" for name, item in resolved.items() for text in item.resolution.problems]
         if fatal_problems := [text for text in problems if not issubclass(classify_problem(text), skipped_classes)]:
             raise classify_problem(fatal_problems[0])(_join_problems(fatal_problems))
@@ -149,9 +156,9 @@ class Fileset:
     def build_entries(self) -> dict[str, FilesetEntry]:
         """Return the items of the metadata that the processor does not get from the query's data sets."""
         entries = {}
-        for name, resolved in self.resolved.items():
+        for name, plain_metadata in self._plain_metadata.items():
             items = self._datasets[name].metadata.items()
-            if others := {key: item for key, item in items if not (key in resolved.metadata and _is_literal(item))}:
+            if others := {key: item for key, item in items if not (key in plain_metadata and _is_literal(item))}:
                 entries[name] = FilesetEntry(others)
         return entries
 

@@ -1,6 +1,7 @@
 """The counterpart of `coffea.processor.Runner`."""
 
 import contextlib
+import functools
 import itertools
 import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping
@@ -24,13 +25,16 @@ from livehist.errors import (
     ReadError,
 )
 from livehist.model.chunks import DEFAULT_CHUNK_SIZE
+from livehist.model.codec import encode
 from livehist.model.failures import SKIPPED_REASON_PREFIX
+from livehist.model.fileset_paths import FILESET_PATHS_FILE
 from livehist.model.queries import Status
 from livehist.model.view import View
 
 if TYPE_CHECKING:  # Executors import this package, and need no client.
     from livehist.client.client import Client
     from livehist.client.query import Query
+    from livehist.client.submissions import Submission
 
 # These tune how coffea scans, ships, reads and saves. The cluster does that itself, so they cannot affect a result.
 IGNORED_OPTIONS = frozenset(
@@ -190,14 +194,14 @@ class Runner:
         query = self.get_query(query_id, processor_instance)
         info, inputs = query.query.last_info, Fileset.parse(fileset, treename)
         has_ended_early = any(item.unopened_file_count for item in info.datasets)
-        inputs.scan_files(self.executor, self._skipped_classes, info.options.max_events if has_ended_early else None)
+        max_events = info.options.max_events if has_ended_early else None
+        submission = self._scan_and_pack(inputs, max_events, processor_instance, iteritems_options)
         metadata = {item.name: item.metadata for item in info.datasets}
         for name in metadata.keys() | inputs.resolved.keys():
             if name not in metadata or name not in inputs.resolved or not inputs.has_metadata(name, metadata[name]):
                 raise InvalidRequestError(f"data set {name!r} or its metadata differs from that of query {query_id}")
         _check_resumed_files(query.query, inputs)
-        shipping = {name: value for name, value in self._query_options.items() if name in _SHIPPING_OPTIONS}
-        query.query.resume(self._build_analysis(inputs, processor_instance, iteritems_options), **shipping)
+        query.query.resume(submission)
         return query
 
     def preprocess(
@@ -227,18 +231,29 @@ class Runner:
         for name in inputs.resolved:
             yield from itertools.islice(inputs.split_files(name, self.chunksize, self.align_clusters), max_item_count)
 
-    def _build_analysis(
-        self, inputs: Fileset, processor_instance: Any, iteritems_options: Mapping[str, Any] | None
-    ) -> ProcessorAnalysis:
-        return ProcessorAnalysis(
+    def _scan_and_pack(
+        self,
+        inputs: Fileset,
+        max_events: int | None,
+        processor_instance: Any,
+        iteritems_options: Mapping[str, Any] | None,
+    ) -> "Submission":
+        """Pack the processor while the cluster scans the files. Either can take seconds."""
+        from livehist.client.submissions import build_submission
+
+        analysis = ProcessorAnalysis(
             processor_instance,
             self.schema,
             inputs.build_entries(),
-            paths_by_dataset=inputs.paths_by_dataset,
+            has_fileset_paths=True,
             lists_columns=self.savemetrics,
             iteritems_options=iteritems_options,
             skipped_classes=self._skipped_classes,
         )
+        shipping: Any = {name: value for name, value in self._query_options.items() if name in _SHIPPING_OPTIONS}
+        get_submission = functools.cache(lambda: build_submission(analysis, **shipping))
+        inputs.scan_files(self.executor, self._skipped_classes, max_events, get_submission)
+        return get_submission().add_file(FILESET_PATHS_FILE, encode(inputs.paths_by_dataset))
 
     def _submit_fileset(
         self,
@@ -253,8 +268,7 @@ class Runner:
         def scan_and_submit() -> ProcessorQuery:
             is_prefix = inputs.work_items is None and _SELECTION_OPTIONS.isdisjoint(self._query_options)
             max_events = self.maxchunks * self.chunksize if is_prefix and self.maxchunks is not None else None
-            inputs.scan_files(self.executor, self._skipped_classes, max_events)
-            analysis = self._build_analysis(inputs, processor_instance, iteritems_options)
+            submission = self._scan_and_pack(inputs, max_events, processor_instance, iteritems_options)
             options: dict[str, Any] = {"empty_files": True, **self._query_options}
             if self._has_explicit_chunksize or self.chunksize != DEFAULT_CHUNK_SIZE:  # It turns off most splits.
                 options.setdefault("chunk_size", self.chunksize)
@@ -270,7 +284,7 @@ class Runner:
                 inputs.align_chunks(self._split_datasets(inputs))
             if inputs.work_items is None and self.maxchunks is not None:
                 options.setdefault("max_events", self.maxchunks * self.chunksize)
-            query = self.executor.submit(analysis, inputs.resolved, skipped_files=inputs.skipped_files, **options)
+            query = self.executor.submit(submission, inputs.resolved, skipped_files=inputs.skipped_files, **options)
             return ProcessorQuery(query, processor_instance, self.savemetrics, inputs.skipped_files)
 
         with contextlib.suppress(NotFoundError):  # A new leader does not know the previous one's file lists.

@@ -22,7 +22,7 @@ MAX_BUNDLE_BYTES = 2 << 30
 MAX_BUNDLE_FILE_COUNT = 5000
 # Beyond this, the binary files of a package are more likely events than tables.
 MAX_BYTES_WITH_BINARY_FILES = 128 << 20
-MIN_COMPILED_SOURCE_BYTES = 8 << 10  # Each executor would take about 5 ms to compile that.
+MIN_COMPILED_SOURCE_BYTES = 1 << 10  # Each executor would take about 0.8 ms to compile that.
 _CHECKED_HASH_FLAGS = b"\3\0\0\0"
 # In Python 3.11, versions after 2 depend on the reference counts of names, so equal sources could have different
 # digests. The constant slices of Python 3.14 need version 5.

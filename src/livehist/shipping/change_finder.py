@@ -216,9 +216,9 @@ class ChangeFinder:
 
         def prepare_descriptions() -> None:
             """This process would otherwise be idle during the import in its child."""
-            _ = use.iterated_sets
+            _, package_names = use.iterated_sets, list_package_names(use.module_names)
             for candidate in use.list_candidates(use.values, digests):
-                describe_candidate(candidate, directories, list_package_names(use.module_names))
+                describe_candidate(candidate, directories, package_names)
 
         comparison = compare_with_import(
             files,

@@ -4,7 +4,6 @@ import ast
 import decimal
 import enum
 import os
-import re
 import sys
 import warnings
 from collections.abc import Container, Iterable, Iterator, Mapping
@@ -31,7 +30,7 @@ _DEFAULT_PRINT_OPTIONS = {
     "suppress": False,
     "threshold": 1000,
 }
-_FILE_TIME_NAME = re.compile(rb"(get|st_)[cm]time")
+_FILE_TIME_NAMES = (b"getctime", b"getmtime", b"st_ctime", b"st_mtime")
 
 
 class _NamedCategory(type):
@@ -137,7 +136,7 @@ def has_arguments() -> bool:
 def read_file_times(paths: Mapping[str, Path], code: Iterable[bytes]) -> dict[bytes, tuple[int, int]]:
     """Return the modification and change time of each file, in nanoseconds, if `code` may ask for them."""
     times = {}
-    for name, path in paths.items() if any(map(_FILE_TIME_NAME.search, code)) else ():
+    for name, path in paths.items() if any(name in text for text in code for name in _FILE_TIME_NAMES) else ():
         with suppress(OSError):
             times[os.fsencode(name)] = (status := path.stat()).st_mtime_ns, status.st_ctime_ns
     return times
