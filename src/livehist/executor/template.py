@@ -34,7 +34,7 @@ from livehist.system.memory import SEGMENT_TABLE_PATH, collapse_into_huge_pages,
 _MAX_DESCRIPTOR_COUNT = 16
 _MAX_SOCKET_DIRECTORY_BYTES = 107 - len("/pymp-12345678/listener-12345678")  # The limit is that of AF_UNIX.
 _REAP_INTERVAL_SECONDS = 0.002
-_ORPHAN_INTERVAL_SECONDS = 0.1
+_ORPHAN_INTERVAL_SECONDS, _IDLE_ORPHAN_INTERVAL_SECONDS = 0.1, 1.0
 _REQUEST_TYPES: Any = protocol.ForkTemplate | protocol.ForkExecutor | protocol.ReapExecutor | protocol.WarmUpTemplate
 
 
@@ -86,6 +86,7 @@ class Template:
         self._children: set[int] = set()
         self._killed_children: set[int] = set()
         self._template_pids: list[int] = []
+        self._has_orphans = False
         self._log_descriptor = None
         if self._settings.execution_log is not None:
             self._log_descriptor = os.open(self._settings.execution_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
@@ -104,10 +105,13 @@ class Template:
         self._channel.send(protocol.TemplateReady(" and ".join(self._mechanisms) or None))
         try:
             while True:
-                while not self._channel.wait_until_readable(_ORPHAN_INTERVAL_SECONDS):
+                is_reaping = self._killed_children or self._has_orphans
+                if self._channel.wait_until_readable(
+                    _ORPHAN_INTERVAL_SECONDS if is_reaping else _IDLE_ORPHAN_INTERVAL_SECONDS
+                ):
+                    self._serve_request()
+                else:
                     self._reap_killed_children()
-                self._reap_killed_children()
-                self._serve_request()
         except ConnectionError:
             self._exit()
 
@@ -257,6 +261,7 @@ class Template:
     def _reap_orphans(self) -> None:
         """Reap the orphans that have ended, and kill those whose executor has."""
         orphans = set(list_children(self._pid)).difference(self._children, self._killed_children, self._template_pids)
+        self._has_orphans = bool(orphans)
         for pid in orphans:
             if read_mark(pid) not in self._children:
                 _kill_process_tree(pid)
