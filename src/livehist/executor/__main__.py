@@ -1,6 +1,7 @@
 """The entry point of the template process: python -m livehist.executor CHANNEL_DESCRIPTOR DAEMON_PID"""
 
 import gc
+import os
 import signal
 import sys
 from contextlib import suppress
@@ -16,6 +17,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.signal(signal.SIGHUP, signal.SIG_DFL)  # `nohup` ignores it.
     set_parent_death_signal(signal.SIGHUP, daemon_pid)
+    os.chdir("/")  # numba cannot compile in a directory that has been deleted.
     gc.set_threshold(50_000, 5, 20)
     gc.disable()  # The imports leave little garbage, and the template ends its start with a full collection.
     install_patches()  # Before any module that defines numba functions is imported.

@@ -162,6 +162,8 @@ class Template:
                 warm_up.preload_libraries(libraries)
                 self._warm_up()
                 self.serve_requests()
+            except BaseException:
+                traceback.print_exc()
             finally:
                 os._exit(1)
         os.close(channel_descriptor)

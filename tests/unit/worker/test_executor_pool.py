@@ -248,6 +248,12 @@ def test_busy_pool_replaces_its_spares_and_forks_those_of_the_last_library_templ
     assert node.compute_outputs(analysis, user="second") == {spare_pid, "pandas"}
 
 
+def test_template_does_not_depend_on_the_working_directory_of_its_daemon(node):
+    """That directory may be deleted, and a template for further libraries then fails to compile."""
+    (pid,) = node.compute_outputs(collect_pids)
+    assert psutil.Process(pid).parent().cwd() == "/" != os.getcwd()
+
+
 def test_killed_spare_executors_fail_no_chunk(node):
     for pid in (spare_pids := wait_for_spare_pids(node)):
         os.kill(pid, signal.SIGKILL)

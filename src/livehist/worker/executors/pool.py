@@ -163,7 +163,7 @@ class ExecutorPool:
         self._settings = TemplateSettings(
             node_name,
             hidden_paths=[*map(os.path.abspath, hidden_paths), str(code_root), str(environment_store.directory)],
-            readable_paths=root_paths + [path for path in readable_paths if not is_url(path)],
+            readable_paths=root_paths + [os.path.abspath(path) for path in readable_paths if not is_url(path)],
             memory_limit_bytes=self._budget.executor_limit_bytes,
             scratch_limit_bytes=scratch_limit_bytes or _compute_scratch_limit(code_root.parent, slot_count),
             execution_log=None if execution_log is None else os.path.abspath(execution_log),
