@@ -8,7 +8,8 @@ import pytest
 
 import livehist
 from livehist.client import submissions
-from livehist.shipping.pieces import PIECE_BYTES, divide_pickle, open_segments
+from livehist.shipping.pieces import PIECE_BYTES, divide_buffers, divide_pickle, open_segments
+from livehist.system.mapped_files import map_files
 from tests.event_files import build_columns, write_ttree
 
 SOURCE = """
@@ -57,3 +58,14 @@ def test_segments_reproduce_the_pickle(tmp_path, payload_ranges):
     paths = [tmp_path / str(index) for index in range(len(pieces))]
     assert all(0 < path.write_bytes(piece) <= PIECE_BYTES for path, piece in zip(paths, pieces, strict=True))
     assert open_segments(paths, segments).read() == content
+
+
+def test_mapped_pieces_reproduce_the_buffers(tmp_path):
+    generator, sizes = np.random.default_rng(3), [40_001, 2 * PIECE_BYTES + 1, *[1_999_999] * 5, PIECE_BYTES, 50_000]
+    buffers = [memoryview(generator.bytes(size)) for size in sizes]
+    pieces, ranges = divide_buffers(buffers)
+    paths = [tmp_path / str(index) for index in range(len(pieces))]
+    assert all(0 < path.write_bytes(piece) <= PIECE_BYTES for path, piece in zip(paths, pieces, strict=True))
+    content = map_files(paths, PIECE_BYTES)
+    assert [bytes(content[start:stop]) for start, stop in ranges] == list(map(bytes, buffers))
+    assert all(start % 64 == 0 for start, _ in ranges)

@@ -27,6 +27,7 @@ from livehist.environment.pandas_options import get_changed_options, set_changed
 from livehist.shipping.numba_objects import is_typed_container
 from livehist.shipping.pickling import get_context_values
 from livehist.shipping.value_digests import compute_digest
+from livehist.system.mapped_files import find_original_bytes, list_copied_ranges
 from livehist.system.written_pages import PageWatch
 
 COLLECTION_TYPES = (list, set, deque)
@@ -291,10 +292,20 @@ class BufferRecord(Record):
 
 
 class ArrayRecord(Record):
-    """Of a large array, it compares only the pages that were written to."""
+    """Of a large array, it compares only the pages that were written to. One that maps a file is not even copied."""
 
     _watch: PageWatch | None = None
     _watched: tuple[int, Any] = 0, None  # The address of the values, and the `saved` that they were equal to.
+    _mapped: tuple[int, Any] = 0, None  # Likewise, for a `saved` that is the file's content.
+
+    def __init__(self, owner: Any) -> None:
+        self.owner = owner
+        values = self.get_array()
+        if values.flags.c_contiguous and (data := find_original_bytes(values.ctypes.data, values.nbytes)) is not None:
+            self.saved = np.ndarray(values.shape, values.dtype, data)
+            self._mapped = values.ctypes.data, self.saved
+        if self._mapped[1] is None or self.has_changed():
+            super().__init__(owner)
 
     def get_array(self) -> Any:
         return np.asarray(self.owner)
@@ -321,19 +332,28 @@ class ArrayRecord(Record):
             return bool(values.tobytes() != self.saved.tobytes())
         if values.dtype.hasobject:
             return bool(values.tolist() != self.saved.tolist())
+        if self._mapped[1] is self.saved:
+            address = values.ctypes.data
+            if address != self._mapped[0] or not values.flags.c_contiguous:
+                return bool(values.tobytes() != self.saved.tobytes())
+            return self._has_changed_ranges(values, list_copied_ranges(address, values.nbytes))
         if values.nbytes < _MIN_WATCHED_ARRAY_BYTES or not values.flags.c_contiguous:
             return bool(self.saved.base != values.ravel().view(np.uint8).data)  # A `bytearray` compares with memcmp.
         return self._has_changed_pages(values.ravel().view(np.uint8))
 
+    def _has_changed_ranges(self, values: Any, ranges: Any) -> bool:
+        data, saved = (item.ravel().view(np.uint8) for item in (values, self.saved))
+        parts = (slice(*bounds) for bounds in (ranges - data.ctypes.data).clip(0, len(data)).tolist())
+        return not all(np.array_equal(data[part], saved[part]) for part in parts)
+
     def _has_changed_pages(self, data: Any) -> bool:
-        address, saved = data.ctypes.data, self.saved.ravel().view(np.uint8)
+        address = data.ctypes.data
         if self._watch is None or self._watched[0] != address or self._watched[1] is not self.saved:
             self._watch, self._watched = PageWatch(np.array([(address, address + len(data))])), (address, self.saved)
             has_changed = self.saved.base != data.data
         else:
             with self._watch.take_written_ranges() as ranges:
-                parts = (slice(*bounds) for bounds in (ranges - address).clip(0, len(data)).tolist())
-                has_changed = not all(np.array_equal(data[part], saved[part]) for part in parts)
+                has_changed = self._has_changed_ranges(data, ranges)
         if has_changed:
             self._watch = None
         return bool(has_changed)

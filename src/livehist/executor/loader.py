@@ -50,10 +50,12 @@ from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.local_modules import has_shared_libraries
 from livehist.shipping.module_changes import list_changed_variables
 from livehist.shipping.pickling import AnalysisUnpickler
+from livehist.shipping.pieces import PIECE_BYTES
 from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.random_state import mix_seed
 from livehist.system.garbage_collection import pause_garbage_collection
+from livehist.system.mapped_files import map_files
 
 _IMPORT_SEED = bytes(16)
 
@@ -75,7 +77,8 @@ class AnalysisLoader:
         self._analysis: Any = None
         self.snapshot = StateSnapshot(library_objects)
         self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
-        self._open_pickle = functools.partial(self.artifact.open_pickle, code_directory / PIECES_DIRECTORY)
+        self._pieces_directory = code_directory / PIECES_DIRECTORY
+        self._open_pickle = functools.partial(self.artifact.open_pickle, self._pieces_directory)
         self._working_directory = working_directory
         self._library_objects = library_objects
         self._import_hook = ImportHook(
@@ -214,7 +217,7 @@ class AnalysisLoader:
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         unpickler = AnalysisUnpickler(
-            self._open_pickle(), self._counts_booleans, self._set_orders, self._pickled_layouts
+            self._open_pickle(), self._counts_booleans, self._set_orders, self._pickled_layouts, self._map_buffers()
         )
         compiled_keys = compute_current_keys()
         analysis = unpickler.load()
@@ -228,6 +231,12 @@ class AnalysisLoader:
             gc.freeze()  # The state lasts as long as the process.
         self._working_directory.accept_files()
         self._analysis = analysis
+
+    def _map_buffers(self) -> list[memoryview]:
+        if not (paths := [self._pieces_directory / digest for digest in self.artifact.buffer_digests]):
+            return []
+        content = map_files(paths, PIECE_BYTES)
+        return [content[start:stop] for start, stop in self.artifact.buffer_ranges]
 
     def _set_pandas_options(self) -> None:
         if self.artifact.pandas_options and importlib.util.find_spec("pandas"):

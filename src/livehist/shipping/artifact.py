@@ -8,10 +8,10 @@ from msgspec import Struct
 
 from livehist.shipping.pieces import Segment, open_segments
 
-ANALYSIS_FORMAT_VERSION = 7
+ANALYSIS_FORMAT_VERSION = 8
 # Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
 # Earlier versions lack fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7)
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8)
 FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
 FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
 
@@ -75,7 +75,8 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     `assigned_constants` has, by module and name, the literals that the client assigned in modules, and
     `pandas_options` those of its calls of `pandas.set_option`. With `has_cache_entries`, `pickled_analysis` continues
     with a second pickle: a list of `ClientCache`. `explicit_names` is from `ScriptCalls`. A large pickle is instead
-    in the `pickle_segments` of the artifacts `pickle_digests`.
+    in the `pickle_segments` of the artifacts `pickle_digests`. Its out-of-band buffers are at `buffer_ranges` of the
+    artifacts `buffer_digests`; see `divide_buffers`.
     """
 
     pickled_analysis: bytes
@@ -87,6 +88,8 @@ class AnalysisArtifact(AnalysisHeader, frozen=True):
     explicit_names: list[str] = []
     pickle_digests: list[str] = []
     pickle_segments: list[Segment] = []
+    buffer_digests: list[str] = []
+    buffer_ranges: list[tuple[int, int]] = []
 
     def open_pickle(self, pieces_directory: Path) -> BinaryIO:
         paths = [pieces_directory / digest for digest in self.pickle_digests]

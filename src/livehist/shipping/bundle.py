@@ -41,7 +41,7 @@ from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges
 from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler
-from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests
+from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests, divide_buffers
 from livehist.shipping.process_settings import (
     encode_call_settings,
     has_arguments,
@@ -82,6 +82,7 @@ def build_bundle(
 
     Local modules are found automatically and read from disk now. `modules` adds installed or dynamically imported
     ones. `files` are data files or directories, which appear under the executor's working directory.
+    The artifacts of large arrays refer to their memory.
     """
     if not callable(analysis):
         raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
@@ -111,7 +112,7 @@ def build_bundle(
             forced_names += tuple(new_names)
             continue
         sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
-        check_bundle_size(sizes | {"the pickled analysis": len(pickled_analysis)})
+        check_bundle_size(sizes | {"the pickled analysis": sum(map(len, [pickled_analysis, *pickler.buffers]))})
         previous, changes = changes, finder.find_changes(pickler, bundle_files)
         module_names = changes.expected_import.module_names
         parts = list_reachable_objects([*changes.used_values.values()])
@@ -137,7 +138,8 @@ def build_bundle(
         strings |= final_pickler.strings
     set_orders = list_set_orders(final_pickler, module_names)
     pieces, segments = final_pickler.divide_content() if len(pickled_analysis) >= MIN_DIVIDED_PICKLE_BYTES else ([], [])
-    pickle_digests = compute_digests(pieces)
+    buffer_pieces, buffer_ranges = divide_buffers(final_pickler.buffers)
+    pickle_digests, buffer_digests = compute_digests(pieces), compute_digests(buffer_pieces)
     artifact = AnalysisArtifact(
         ANALYSIS_FORMAT_VERSION,
         collector.list_libraries(),
@@ -156,6 +158,8 @@ def build_bundle(
         script_calls.list_explicit_names(pickler.strings),
         pickle_digests,
         segments,
+        buffer_digests,
+        buffer_ranges,
     )
     sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
     small_files = (content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)
@@ -183,10 +187,11 @@ def build_bundle(
     )
     artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
     function_digest, environment_digest = artifacts
-    artifacts.update(itertools.chain(zip(pickle_digests, pieces, strict=True), *file_pieces.values()))
-    byte_count = sum(sizes.values()) + sum(map(len, pieces))
+    piece_by_digest: dict[str, Any] = dict(zip(pickle_digests + buffer_digests, pieces + buffer_pieces, strict=True))
+    artifacts.update(itertools.chain(piece_by_digest.items(), *file_pieces.values()))
+    byte_count = sum(sizes.values()) + sum(map(len, piece_by_digest.values()))
     code = Code(function_digest, bundle_files.list_digests(), environment_digest, hash_secret=get_hash_secret())
-    return replace(code, pickle_digests=tuple(pickle_digests), byte_count=byte_count), artifacts
+    return replace(code, pickle_digests=tuple(piece_by_digest), byte_count=byte_count), artifacts
 
 
 @functools.cache
@@ -207,16 +212,17 @@ def _pickle_analysis(
         content = pickler.dump_bytes(attach_behaviors(analysis))
         return pickler.dump_bytes(caches) if caches else content
 
+    create_pickler = functools.partial(AnalysisPickler, omits_buffers=True)
     try:
-        content = dump_analysis(pickler := AnalysisPickler(omissions))
+        content = dump_analysis(pickler := create_pickler(omissions))
         evaluated_names: set[str] = set()
         while new_names := _find_evaluated_names(pickler) - evaluated_names:
             evaluated_names |= new_names
-            content = dump_analysis(pickler := AnalysisPickler(omissions, evaluated_names))
+            content = dump_analysis(pickler := create_pickler(omissions, evaluated_names))
         if histograms := list(filter(is_filled_histogram, pickler.objects.values())):
             analysis = AnalysisWithFilledHistograms(analysis, histograms)
         if (reductions := build_view_reductions(pickler.objects.values())) or histograms:
-            content = dump_analysis(final_pickler := AnalysisPickler(reductions | (omissions or {}), evaluated_names))
+            content = dump_analysis(final_pickler := create_pickler(reductions | (omissions or {}), evaluated_names))
             pickler.adopt_content(final_pickler)
         return pickler, content
     except Exception as error:

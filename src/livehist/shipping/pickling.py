@@ -15,7 +15,7 @@ import re
 import sys
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
@@ -40,7 +40,7 @@ from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.output_devices import get_stream_names
-from livehist.shipping.pieces import MIN_PAYLOAD_BYTES, Segment, divide_pickle
+from livehist.shipping.pieces import MIN_BUFFER_BYTES, MIN_PAYLOAD_BYTES, Segment, divide_pickle
 from livehist.shipping.set_literals import SetLayout, build_constant
 from livehist.shipping.set_restoration import restore_set
 from livehist.shipping.withheld_values import add_placeholders
@@ -233,6 +233,7 @@ def is_plain_member(value: Any) -> bool:
 
 class _BoundedFile(io.BytesIO):
     def __init__(self, max_bytes: int) -> None:
+        self.buffers: list[memoryview] = []
         self._max_bytes = max_bytes
         self.payload_ranges: list[tuple[int, int]] = []
 
@@ -243,13 +244,20 @@ class _BoundedFile(io.BytesIO):
         self.payload_ranges += [(start, start + size)] if size >= MIN_PAYLOAD_BYTES else []
         return super().write(content)
 
+    def add_buffer(self, buffer: pickle.PickleBuffer) -> bool:
+        """Return whether `buffer` is to be pickled in band instead."""
+        if len(content := buffer.raw()) >= MIN_BUFFER_BYTES:
+            self.buffers.append(content)
+        return len(content) < MIN_BUFFER_BYTES
+
 
 class AnalysisPickler(cloudpickle.Pickler):
     """Also records the `module_names` and `global_names` that it refers to, and the `functions` pickled by value.
 
     `objects` has everything that it has pickled except scalars, by ID, and `strings` the strings and paths that are not
     long. `reductions` overrides those of some objects. A function that evaluates strings also gets its globals among
-    `evaluated_names`. A pickle of more than `max_bytes` raises `OverflowError`.
+    `evaluated_names`. A pickle of more than `max_bytes` raises `OverflowError`. With `omits_buffers`, the content of
+    large arrays is in `buffers` instead.
     """
 
     def __init__(
@@ -257,10 +265,11 @@ class AnalysisPickler(cloudpickle.Pickler):
         reductions: Mapping[int, tuple[Any, ...]] | None = None,
         evaluated_names: Collection[str] = (),
         max_bytes: int = sys.maxsize,
+        omits_buffers: bool = False,
     ) -> None:
         self._file = _BoundedFile(max_bytes)
         self._evaluated_names = evaluated_names
-        super().__init__(self._file, protocol=5)
+        super().__init__(self._file, protocol=5, buffer_callback=self._file.add_buffer if omits_buffers else None)
         self.module_names: set[str] = set()
         self.global_names: set[str] = set()
         self.strings: set[str] = set()
@@ -276,6 +285,10 @@ class AnalysisPickler(cloudpickle.Pickler):
         self.sets: list[tuple[Any, Sequence[Any]]] = []  # Each with its members, as they are pickled.
         self.set_reference_counts = Counter[int]()  # By ID.
         self._set_identifiers: dict[int, tuple[type, Sequence[Any], int, int]] = {}
+
+    @property
+    def buffers(self) -> list[memoryview]:
+        return self._file.buffers
 
     def dump_bytes(self, value: object) -> bytes:
         self.dump(value)
@@ -409,8 +422,9 @@ class AnalysisUnpickler(pickle.Unpickler):
         counts_booleans: bool = False,
         set_orders: Mapping[int, list[int]] = {},
         layouts: Mapping[int, SetLayout] = {},
+        buffers: Iterable[memoryview] = (),
     ) -> None:
-        super().__init__(io.BytesIO(data) if isinstance(data, bytes) else data)
+        super().__init__(io.BytesIO(data) if isinstance(data, bytes) else data, buffers=buffers)
         self._counts_booleans, self._set_orders, self._layouts = counts_booleans, set_orders, layouts
         self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
         self._filled_ids: set[int] = set()

@@ -8,20 +8,34 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import xxhash
+
 from livehist.model.codec import Buffer
 
 PIECE_BYTES = 8 << 20
 MIN_DIVIDED_PICKLE_BYTES = 512 << 10
-MIN_PAYLOAD_BYTES = 128 << 10  # A pickler's writes of this size are the content of one string or array.
+MIN_PAYLOAD_BYTES = 128 << 10  # A pickler's writes of this size are the content of one string.
+MIN_BUFFER_BYTES = 32 << 10  # Of an array that is pickled out of band.
+MIN_UNSHARED_BYTES = 2 << 20  # Of an array that has pieces of its own.
+_BUFFER_ALIGNMENT = 64
 HASHING_THREAD_COUNT = 4
 
 Segment = tuple[int, int, int]  # The index of a piece, and a range of its bytes.
 
+_MAX_REMEMBERED_DIGEST_COUNT = 10_000
+_digest_by_checksum: dict[bytes, str] = {}  # SHA-256 takes five times as long as the checksum.
+
 
 def compute_digests(pieces: Sequence[Buffer]) -> list[str]:
     def compute_digest(piece: Buffer) -> str:
-        return hashlib.sha256(piece).hexdigest()
+        if len(piece) < MIN_UNSHARED_BYTES:
+            return hashlib.sha256(piece).hexdigest()
+        if (digest := _digest_by_checksum.get(checksum := xxhash.xxh3_128_digest(piece))) is None:
+            digest = _digest_by_checksum[checksum] = hashlib.sha256(piece).hexdigest()
+        return digest
 
+    if len(_digest_by_checksum) > _MAX_REMEMBERED_DIGEST_COUNT:
+        _digest_by_checksum.clear()
     if sum(map(len, pieces)) <= PIECE_BYTES:
         return list(map(compute_digest, pieces))
     with ThreadPoolExecutor(HASHING_THREAD_COUNT) as pool:
@@ -53,6 +67,28 @@ def divide_pickle(content: bytes, payload_ranges: Iterable[tuple[int, int]]) -> 
             segments.append((indexes[kind], sizes[kind], sizes[kind] + size))
             start, sizes[kind] = start + size, sizes[kind] + size
     return list(map(b"".join, pieces)), segments
+
+
+def divide_buffers(buffers: Iterable[memoryview]) -> tuple[list[Buffer], list[tuple[int, int]]]:
+    """Return pieces, and the range of each buffer in a mapping that has a piece every `PIECE_BYTES`.
+
+    The pieces of a large buffer refer to its memory.
+    """
+    pieces, ranges = list[Buffer](), list[tuple[int, int]]()
+    shared_index, shared_piece = -1, bytearray()
+    for buffer in buffers:
+        if len(buffer) >= MIN_UNSHARED_BYTES:
+            start = len(pieces) * PIECE_BYTES
+            pieces += (buffer[offset : offset + PIECE_BYTES] for offset in range(0, len(buffer), PIECE_BYTES))
+        else:
+            if shared_index < 0 or len(shared_piece) + len(buffer) > PIECE_BYTES:
+                shared_index, shared_piece = len(pieces), bytearray()
+                pieces.append(shared_piece)
+            start = shared_index * PIECE_BYTES + len(shared_piece)
+            shared_piece += buffer
+            shared_piece += bytes(-len(buffer) % _BUFFER_ALIGNMENT)
+        ranges.append((start, start + len(buffer)))
+    return pieces, ranges
 
 
 class _SegmentReader(io.RawIOBase):
