@@ -49,6 +49,7 @@ def parse_arguments(argv):
     full_size = add_command("full-size-data", write_full_size_data, needs_host=True)
     full_size.add_argument("--events", type=int, default=40_000, help="per file; 40,000 take 2 GB")
     full_size.add_argument("--distinct-files", type=int, default=6, help="on each worker's disk")
+    full_size.add_argument("--spread-replicas", action="store_true", help="instead of closed groups of six workers")
     add_command("start", start_nodes, needs_host=True)
     add_command("wait", wait_for_workers).add_argument("--timeout", type=float, default=120, help="in seconds")
     add_command("metrics", print_metrics_addresses)
@@ -106,7 +107,7 @@ def write_full_size_data(arguments):
     for index, root in deployment.get_worker_roots(arguments.host).items():
         sources = full_size_data.write_sources(root / "sources", arguments.events, arguments.distinct_files)
         file_count = round(full_size_data.FILES_PER_WORKER * worker_count)
-        full_size_data.link_files(root, sources, index, worker_count, file_count)
+        full_size_data.link_files(root, sources, index, worker_count, file_count, arguments.spread_replicas)
     os.sync()
 
 

@@ -80,21 +80,24 @@ def parse_file_index(name):
     return int(name.removesuffix(".root")[-6:])
 
 
-def list_holders(file_index, worker_count):
+def list_holders(file_index, worker_count, is_spread=False):
     """Return the indexes of the two workers that store a file. Workers are numbered site by site.
 
-    The second replicas of one worker's files are spread over the workers at its position in the other sites.
+    The second replicas of one worker's files are spread over the workers at its position in the other sites, so the
+    workers form closed groups of six. With `is_spread`, they also go to the other workers of those sites.
     """
     site_count = count_sites(worker_count)
     position, owner = divmod(file_index, worker_count)
     site_distance = 1 + position % max(1, site_count - 1)
-    return owner, (owner + site_distance * worker_count // site_count) % worker_count
+    site_size = worker_count // site_count
+    site_index = (owner // site_size + site_distance) % site_count
+    return owner, site_index * site_size + (owner + is_spread * (position + position // 5)) % site_size
 
 
-def link_files(root, sources, worker_index, worker_count, file_count):
+def link_files(root, sources, worker_index, worker_count, file_count, is_spread=False):
     """Give a worker its names of the data set, as hard links."""
     shutil.rmtree(root / DATASET, ignore_errors=True)
     (root / DATASET).mkdir(parents=True)
     for index in range(file_count):
-        if worker_index in list_holders(index, worker_count):
+        if worker_index in list_holders(index, worker_count, is_spread):
             (root / format_file_name(index)).hardlink_to(sources[sum(divmod(index, worker_count)) % len(sources)])

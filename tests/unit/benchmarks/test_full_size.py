@@ -23,10 +23,10 @@ def test_bare_loop_sums_a_quarter_of_the_bytes(sources):
     assert byte_count / sources[0].stat().st_size == pytest.approx(0.25, abs=0.01)
 
 
-@pytest.mark.parametrize("worker_count", [2, 12])
-def test_each_file_has_equal_replicas_at_two_sites(sources, tmp_path, worker_count):
+@pytest.mark.parametrize(("worker_count", "is_spread"), [(2, False), (12, False), (12, True)])
+def test_each_file_has_equal_replicas_at_two_sites(sources, tmp_path, worker_count, is_spread):
     for index in range(worker_count):
-        link_files(tmp_path / str(index), sources, index, worker_count, 100)
+        link_files(tmp_path / str(index), sources, index, worker_count, 100, is_spread)
     for name in (f"part{index:06}.root" for index in range(100)):
         first, second = tmp_path.glob(f"*/large/{name}")
         assert first.samefile(second)
