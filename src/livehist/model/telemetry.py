@@ -23,6 +23,8 @@ class WorkRecord(Struct, array_like=True, gc=False):
 
     `running_since` is the start of its oldest unfinished run, and `running_file` its current file once it is slow.
     `wasted_seconds` is the slot time of the runs that gave no outputs, and `last_chunk_index` is in the last other one.
+    `early_waiting_seconds` precede `started_at`. `slowest_source` is the storage root of another node whose run ended
+    longest after the job's previous one, with those seconds.
     """
 
     slot_count: int
@@ -39,3 +41,5 @@ class WorkRecord(Struct, array_like=True, gc=False):
     longest_run_seconds: float = 0.0
     wasted_seconds: float = 0.0
     waiting_seconds: dict[str, float] = {}
+    early_waiting_seconds: dict[str, float] = {}
+    slowest_source: tuple[float, str] = (0.0, "")

@@ -15,10 +15,11 @@ _MORE_EVENTS = "had more events"
 _MORE_CPU = "needed more CPU time per event"
 _GAPS = "waited for further chunks"
 _STOLEN = "lost its cores to the hypervisor"
+_BYTES = "waited for bytes from other nodes"
 _CAUSE_BY_REASON: dict[str, str] = {
     WaitReason.ORDER: "ran other queries",
     WaitReason.SUSPENSION: "ran other queries",
-    WaitReason.BYTES: "waited for bytes from other nodes",
+    WaitReason.BYTES: _BYTES,
     WaitReason.MEMORY: "waited for memory",
     WaitReason.STARTUP: "waited for its executors to start",
     WaitReason.CONTENTION: "waited for a core",
@@ -61,6 +62,8 @@ class CauseFinder:
         has_long_run = worker.record.longest_run_seconds - self._longest_run_seconds > excess_seconds / 2
         if cause in (_MORE_CPU, _GAPS) and has_long_run:  # The other slots of a worker are idle meanwhile.
             cause = "had a long chunk"
+        elif cause == _BYTES and (root := worker.record.slowest_source[1]):
+            cause += f", longest from {root}"
         elif cause in (_LATE_START, _MORE_EVENTS, _GAPS) and self._has_lost_workers:
             cause += ", and other workers left"
         elif cause in (_LATE_START, _MORE_EVENTS, _GAPS) and worker.record.speculative_chunk_count:
@@ -77,18 +80,24 @@ class CauseFinder:
             _STOLEN: record.slot_seconds * worker.stolen_fraction,
             "had attempts that gave no outputs": record.wasted_seconds,
         }
-        parts = {_LATE_START: worker.start_seconds}
+        parts = {_LATE_START: worker.start_seconds - sum(record.early_waiting_seconds.values())}
+        for reason, seconds in record.early_waiting_seconds.items():
+            parts[_get_cause(reason)] = parts.get(_get_cause(reason), 0.0) + seconds
         for reason, seconds in record.waiting_seconds.items():
             target = parts if reason in _REASONS_WITHOUT_SLOT else slot_seconds
-            cause = _CAUSE_BY_REASON.get(reason, f"waited: {reason}")
-            target[cause] = target.get(cause, 0.0) + seconds
+            target[_get_cause(reason)] = target.get(_get_cause(reason), 0.0) + seconds
         slot_seconds["waited for its disk, or slept"] = max(0.0, record.slot_seconds - sum(slot_seconds.values()))
-        parts |= {cause: seconds / max(1, record.slot_count) for cause, seconds in slot_seconds.items()}
+        for cause, seconds in slot_seconds.items():
+            parts[cause] = parts.get(cause, 0.0) + seconds / max(1, record.slot_count)
         if record.running_since is not None:
             running_from = worker.start_seconds + record.running_since - record.started_at
             parts["has an unfinished chunk"] = worker.stop_seconds - running_from
         parts[_GAPS] = worker.stop_seconds - sum(parts.values())
         return parts
+
+
+def _get_cause(reason: str) -> str:
+    return _CAUSE_BY_REASON.get(reason, f"waited: {reason}")
 
 
 def _get_cpu_seconds(record: WorkRecord) -> float:

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -31,6 +31,7 @@ class _Run(NamedTuple):
     job_id: str
     chunks: Sequence[Chunk]
     started_at: float
+    remote_root: str
 
 
 class Recorder:
@@ -47,6 +48,7 @@ class Recorder:
         self._read_counters = read_counters
         self._runs: dict[int, _Run] = {}  # By ID, the oldest first.
         self._records: LRUCache[str, WorkRecord] = LRUCache(MAX_RECORD_COUNT)
+        self._early_waits: LRUCache[str, dict[str, float]] = LRUCache(MAX_RECORD_COUNT)  # Of jobs without a record.
         self._changed_job_ids: dict[str, None] = {}
         self._samples: list[bytes] = []
         self._sampled_at = -math.inf
@@ -55,25 +57,31 @@ class Recorder:
         self._changed_at = 0.0
         self._event_count = 0
 
-    def start_run(self, run_id: int, job_id: str, chunks: Sequence[Chunk]) -> None:
+    def start_run(self, run_id: int, job_id: str, chunks: Sequence[Chunk], remote_roots: Iterable[str] = ()) -> None:
+        """Other nodes serve `remote_roots`."""
         now = time.time()
         self._count_busy_time(now)
         if not self._runs:
             self._take_sample(now, MIN_SAMPLE_INTERVAL_SECONDS)
-        self._runs[run_id] = _Run(run_id, job_id, chunks, now)
+        roots = (root for root in remote_roots for chunk in chunks if root in chunk.file.replicas[:1])
+        self._runs[run_id] = _Run(run_id, job_id, chunks, now, next(roots, ""))
         if job_id not in self._records:
             self._records[job_id] = WorkRecord(self._slot_count, now)
+            self._records[job_id].early_waiting_seconds = self._early_waits.pop(job_id, {})
         self._changed_job_ids[job_id] = None
 
     def finish_run(self, run_id: int, coverage: BitMap | None, active_seconds: float) -> None:
         """`coverage` has the chunks that gave outputs. `active_seconds` excludes suspensions."""
         now = time.time()
         self._count_busy_time(now)
-        _, job_id, chunks, _ = self._runs.pop(run_id)
+        _, job_id, chunks, _, remote_root = self._runs.pop(run_id)
         event_count = sum(chunk.stop - chunk.start for chunk in chunks if coverage and chunk.index in coverage)
         self._event_count += event_count
         if record := self._records.get(job_id):
             self._changed_job_ids[job_id] = None
+            if remote_root:
+                idle_since = record.last_finished_at or record.started_at - sum(record.early_waiting_seconds.values())
+                record.slowest_source = max(record.slowest_source, (now - idle_since, remote_root))
             if coverage:
                 record.first_finished_at, record.last_finished_at = record.first_finished_at or now, now
                 record.last_chunk_index = coverage.max()
@@ -85,8 +93,12 @@ class Recorder:
     def annotate_report(self, report: Report) -> None:
         now = time.time()
         for events in report.job_events:
-            if events.sequence == report.sequence and (record := self._records.get(events.job_id)):
+            if events.sequence != report.sequence:
+                continue
+            if record := self._records.get(events.job_id):
                 _add_events(record, events)
+            elif events.waiting_seconds:
+                _add_waiting(self._early_waits.setdefault(events.job_id, {}), events)
         has_become_idle = self._busy_seconds and not self._runs
         if self._take_sample(now, MIN_SAMPLE_INTERVAL_SECONDS if has_become_idle else SAMPLE_INTERVAL_SECONDS):
             self._changed_job_ids |= dict.fromkeys(run.job_id for run in self._runs.values())
@@ -142,5 +154,9 @@ def _add_events(record: WorkRecord, events: JobEvents) -> None:
     record.speculative_chunk_count += events.usage.speculative_chunk_count
     record.slot_seconds += events.usage.slot_seconds
     record.cpu_seconds += events.usage.cpu_seconds
+    _add_waiting(record.waiting_seconds, events)
+
+
+def _add_waiting(seconds_by_reason: dict[str, float], events: JobEvents) -> None:
     for reason, seconds in events.waiting_seconds.items():
-        record.waiting_seconds[reason] = record.waiting_seconds.get(reason, 0.0) + seconds
+        seconds_by_reason[reason] = seconds_by_reason.get(reason, 0.0) + seconds

@@ -226,7 +226,7 @@ class WorkerServer:
                         message.cluster_id = self._identity_file.identity.cluster_id
                     self._network.send(address, message)
                 case StartRun(run):
-                    self._recorder.start_run(run.id, run.queue.spec.id, run.chunks)
+                    self._recorder.start_run(run.id, run.queue.spec.id, run.chunks, run.packet.assignment.servers)
                     task = self._run_tasks[run] = self._tasks.spawn(self._execute_run(run))
                     task.add_done_callback(functools.partial(self._finish_run, run))
                 case CancelRun(run):

@@ -125,6 +125,22 @@ def test_last_worker_has_its_cause(monkeypatch, options, waiting_seconds, cause)
     assert (other.seconds, other.cause) == (4.5, "none")
 
 
+def test_wait_for_bytes_before_the_first_run_names_its_source(monkeypatch):
+    late_worker = Worker(9, chunk_count=1, start_seconds=11.5)
+    cluster = Cluster([late_worker, *map(Worker, range(9))], monkeypatch)
+    cluster.run_until(10)
+    events = JobEvents("job", 1, waiting_seconds={WaitReason.BYTES: 9.5})
+    late_worker.recorder.annotate_report(Report("worker9", "host9:1", "first", 1, 0.0, "", 0, job_events=[events]))
+    for index, root in enumerate(["slow-disk", "fast-disk"], start=1):
+        chunk = SimpleNamespace(index=index, start=0, stop=10, file=SimpleNamespace(name="a.root", replicas=[root]))
+        late_worker.recorder.start_run(index, "job", [chunk], {"fast-disk": "host1:1", "slow-disk": "host2:1"})
+        cluster.run_until(10 + index * STEP_SECONDS)
+        late_worker.recorder.finish_run(index, BitMap([index]), STEP_SECONDS)
+    cluster.run_until(13)
+    last = cluster.build_breakdown().last_workers[0]
+    assert (last.cause, last.excess_seconds) == ("waited for bytes from other nodes, longest from slow-disk", 9.5)
+
+
 def test_suspension_of_a_cancelled_run_is_not_blamed_on_the_attempt(monkeypatch):
     late_worker = Worker(9, start_seconds=8.5)
     late_worker.waiting_seconds = {WaitReason.SUSPENSION: 7.5 / 4}
