@@ -202,6 +202,8 @@ class SkimWorker(TimedExecutors):
         if not (chunks := run.chunks[: run.started_count]):
             return RunResult()
         partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
+        if files.has_pending_files and run.forecast.release_slot():
+            run.set_stopped(True)
         result = await files.complete_result(RunResult(partial, usage=Usage(len(chunks))))
         for parts in result.partial.derived.values() if result.partial else ():
             self.last_replicas = parts[0].file.replicas

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from pyroaring import BitMap
 
-from livehist.errors import LivehistError, OutputError, ReadError
+from livehist.errors import LivehistError, OutputError, ReadError, UnavailableError
 from livehist.file_service.remote import read_remote_ranges
 from livehist.model.files import is_url
 from livehist.model.queries import ChunkFailure, FailureKind
@@ -82,7 +82,10 @@ class SimulatedExecutors(TimedExecutors):
     async def compute_result(self, job, run, servers):
         with self._sums.use_executor(job) as executor:
             await executor.merge_sums()
-            return executor.hold_outputs(await self._compute_outputs(job, run, servers), run.may_hold)
+            try:
+                return executor.hold_outputs(await self._compute_outputs(job, run, servers), run.may_hold)
+            except UnavailableError as error:  # A derived file could not be stored.
+                return RunResult(printed_text=str(error))
 
     async def _compute_outputs(self, job, run, servers):
         run.job, run.begun_chunks = job, set()
@@ -110,6 +113,10 @@ class SimulatedExecutors(TimedExecutors):
                     break
         result.partial = partial if partial.coverage else None
         result.usage.node_bytes = len(partial.coverage) * BYTES_READ_PER_CHUNK
+        if partial.derived and run.forecast.release_slot():
+            self._world.counts["slot released during copies"] += 1
+            run.is_suspended = True
+            await asyncio.sleep(self._world.draw_delay(0.01, 0.5))
         return result
 
     async def _fetch_code(self, job):
@@ -140,6 +147,8 @@ class SimulatedExecutors(TimedExecutors):
         try:
             if result.partial is not None:
                 partial.merge(result.partial)
+            elif result.printed_text and not result.failures:
+                raise UnavailableError(result.printed_text)
         except OutputError as error:
             return ChunkFailure(chunk.index, FailureKind.USER, str(error))
         return next(iter(result.failures), None)

@@ -75,6 +75,10 @@ def is_unstartable(world, history, state):
     """Return whether the query was right to fail because no worker could start its code."""
     query, workers = history.query, world.list_hosts("worker")
     timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
+    if "cannot store a derived file" in state.info.error and world.kernel.now >= history.started_at + timeout:
+        return all(
+            world.has_condition("full disk", host) or was_detached(world, host, history.started_at) for host in workers
+        )
     return (
         "cannot start an executor" in state.info.error
         and world.kernel.now >= history.started_at + timeout

@@ -7,16 +7,18 @@ import pytest
 
 from livehist.master.derived import manager
 from livehist.master.queries.table import QueryTable
+from livehist.model.queries import Status
 from livehist.worker.derived.replication import Replicator
 from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import Simulation, run_seed
 from tests.simulation.scenario import DERIVED_SEEDS
+from tests.simulation.scripted import FAULT_SECONDS, run_script
 
 QUICK_SEED_COUNT = 30
 MAX_SEED_COUNT = 300
 EXPECTED_LABELS = {
     *("data set published", "parts combined", "derived file deleted", "resumed after stopped", "executor oversized"),
-    *("fault: crash after derived file synced", "fault: empty disk at a submaster"),
+    *("fault: crash after derived file synced", "fault: empty disk at a submaster", "slot released during copies"),
 }
 
 
@@ -98,6 +100,18 @@ def test_files_of_a_destroyed_worker_get_a_new_second_copy(monkeypatch):
     outcomes = list(map(run_seed, DERIVED_SEEDS[: QUICK_SEED_COUNT // 2]))
     assert [outcome.error for outcome in outcomes if outcome.error] == []
     assert any(outcome.counts["data set relocated"] for outcome in outcomes)
+
+
+@pytest.mark.parametrize(("full_sites", "status"), [(["s0"], Status.COMPLETE), (["s0", "s1"], Status.FAILED)])
+def test_query_ends_although_a_site_cannot_store_any_file(monkeypatch, full_sites, status):
+    async def fill_disks(script):
+        for host in script.world.list_hosts("worker"):
+            if host.site in full_sites:
+                script.world.set_condition(("full disk", host), FAULT_SECONDS)
+        assert await script.wait_for_status(timeout=60) is status
+        assert status is Status.COMPLETE or "cannot store a derived file" in script.state.info.error
+
+    run_script(monkeypatch, fill_disks, seed=DERIVED_SEEDS[0])
 
 
 @pytest.mark.parametrize(

@@ -28,11 +28,13 @@ from livehist.model.derived_messages import (
     VerifyStoredFiles,
 )
 from livehist.model.files import ColumnPrediction, FileRecord
-from livehist.tasks import map_bounded, run_with_background
+from livehist.tasks import map_bounded, run_all, run_with_background
 from livehist.transport.interface import Network, Reply, Request
 
 DISK_CHECK_SECONDS = 0.5
 MAX_CONCURRENT_COPIES = 8  # Of one request.
+
+_NO_COLUMNS = ColumnPrediction(frozenset(), 0, 0)
 
 
 class FileServer(Protocol):
@@ -110,11 +112,15 @@ class DerivedService:
 
     async def _copy_file(self, file: FileRecord, name: str, address: str, user: str) -> None:
         source = self._network, address, file.replicas[0], file
-        encoded_index, *_ = await read_remote_index(*source, ColumnPrediction(frozenset(), 0, 0))
-        index = decode_record(encoded_index, FileIndex) or build_empty_index(file.cluster_boundaries)
         upload = self._store.create_upload(user)
-        for byte_range in split_blocks(file.size):
-            await upload.append_block(await read_remote_ranges(*source, [byte_range]))
+
+        async def copy_content() -> list[Buffer]:
+            for byte_range in split_blocks(file.size):
+                await upload.append_block(await read_remote_ranges(*source, [byte_range]))
+            return []
+
+        (encoded_index, *_), _ = await run_all([read_remote_index(*source, _NO_COLUMNS), copy_content()])
+        index = decode_record(encoded_index, FileIndex) or build_empty_index(file.cluster_boundaries)
         if not await upload.has_content(file):
             raise ReadError(f"the copy of {file.name} from {file.replicas[0]} has an incorrect checksum")
         await upload.seal_file(name, index)

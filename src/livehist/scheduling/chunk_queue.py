@@ -40,7 +40,8 @@ class Run:
     """The chunks of one call of an executor, whose outputs it returns as one partial.
 
     It last got its slot at `selected_at`, when the highest priority among the other jobs was `rival_priority`.
-    It `is_stalled` while another node's answer to its read is late.
+    It `is_stalled` while another node's answer to its read is late. Once it `is_storing` its derived files on other
+    nodes, it counts as suspended, but needs no slot again.
     `set_chunks` derives `indexes`, `weight` and `cost`.
     """
 
@@ -58,6 +59,7 @@ class Run:
     is_suspended: bool = False
     is_truncated: bool = False
     is_stalled: bool = False
+    is_storing: bool = False
     indexes: BitMap = field(init=False)
     weight: int = field(init=False)
     cost: float = field(init=False)
@@ -145,18 +147,22 @@ class ChunkQueue:
     def is_runnable(self) -> bool:
         """Whether the job could use one more slot now."""
         has_bytes = any(packet.is_ready for packet in self.packets)
-        return (has_bytes and self.preparing_since is None) or self.active_run_count < len(self.runs)
+        return (has_bytes and self.preparing_since is None) or self.find_resumable_run() is not None
 
     @property
     def is_stalled(self) -> bool:
         return bool(self.runs) and all(run.is_stalled for run in self.runs)
+
+    def find_resumable_run(self) -> Run | None:
+        runs = self.runs if self.active_run_count < len(self.runs) else ()
+        return next((run for run in runs if run.is_suspended and not run.is_storing), None)
 
     def compute_run_seconds(self, slot_count: int) -> float:
         return max(self.estimator.run_seconds, slot_count * constants.RUN_INTERVAL_SECONDS)
 
     def find_wait_reason(self) -> WaitReason:
         """Return why the job has no slot."""
-        if self.runs:
+        if not all(run.is_storing for run in self.runs):
             return WaitReason.BYTES if self.is_stalled else WaitReason.SUSPENSION
         if self.preparing_since is not None:
             return WaitReason.STARTUP

@@ -124,6 +124,17 @@ class SlotScheduler:
             self._release_slot(run)
         self._remove_if_empty(run.queue)
 
+    def start_storing(self, run: Run, now: float) -> bool:
+        """Free the slot of `run`, which only awaits copies of its files, unless a run per slot does so already."""
+        storing_count = sum(item.is_storing for queue in self._queues for item in queue.runs)
+        if run not in run.queue.runs or storing_count >= self._slot_count:
+            return False
+        self.charge_queues(now)
+        if not run.is_suspended:
+            self._release_slot(run)
+        run.earlier_seconds, run.is_suspended, run.is_storing = run.active_seconds, True, True
+        return True
+
     def charge_queues(self, now: float) -> None:
         """Account for the time since the last call."""
         seconds, self._charged_at = now - self._charged_at, now
@@ -241,8 +252,8 @@ class SlotScheduler:
         run.queue.active_run_count -= 1
 
     def _activate_run(self, queue: ChunkQueue, rival_priority: float, now: float) -> None:
-        if queue.active_run_count < len(queue.runs):
-            self._commands.append(ResumeRun(run := next(run for run in queue.runs if run.is_suspended)))
+        if run := queue.find_resumable_run():
+            self._commands.append(ResumeRun(run))
         else:
             self._commands.append(StartRun(run := queue.cut_run(next(self._run_ids), self._slot_count, now)))
             self._prefetch_chunks(queue, run.packet)

@@ -259,6 +259,7 @@ class WorkerServer:
                 run.estimate_seconds() / len(run.chunks),
                 next(iter(run.packet.chunks), None),
                 lambda: run.queue.idle_slots_per_chunk,
+                functools.partial(self._release_slot, run),
             )
             return await self._executors.execute_run(job, run.chunks, servers, run.id, forecast, may_hold)
         except LivehistError as error:
@@ -270,6 +271,11 @@ class WorkerServer:
             return RunResult(printed_text=f"cannot run an executor: {error}\n")
         except Exception as error:
             return RunResult(failures=[build_job_failure(job.id, error)])
+
+    def _release_slot(self, run: Run) -> bool:
+        if is_released := self._machine.slots.start_storing(run, get_time()):
+            self._execute_commands()
+        return is_released
 
     def _finish_run(self, run: Run, task: asyncio.Task[RunResult]) -> None:
         del self._run_tasks[run]

@@ -58,6 +58,10 @@ class RunFiles:
     def has_files(self) -> bool:
         return bool(self._parts or self._upload or self._error or self._has_output_directory)
 
+    @property
+    def has_pending_files(self) -> bool:
+        return not all(task.done() for task in self._tasks)
+
     async def serve_write(self, spec: RunSpec, request: WriteRequest) -> None:
         if self._storage is None:
             raise InvalidRequestError("this node has no directory for derived files")

@@ -101,6 +101,7 @@ class RunForecast:
     chunk_seconds: float = 0.0
     next_chunk: Chunk | None = None  # The first of the job's next run on this worker.
     count_idle_slots: Callable[[], int] = int  # Of the site, for each running chunk of the job.
+    release_slot: Callable[[], bool] = bool  # Call it once only copies remain. It returns whether the slot is now free.
 
 
 NO_FORECAST = RunForecast()

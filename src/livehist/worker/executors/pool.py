@@ -301,7 +301,7 @@ class ExecutorPool:
         self._reads.prefetch_run(spec, servers)
         history = self._history_by_job_id[spec.job.id]
         self._runs.append(run := RunState(run_id, spec, history.expected_bytes, history.has_own_timeout))
-        run.may_hold = may_hold
+        run.may_hold, run.release_slot = may_hold, forecast.release_slot
         try:
             run_ranges, division = functools.partial(self._run_ranges, run, servers), None
             if spec.is_divisible:
@@ -392,6 +392,9 @@ class ExecutorPool:
                 if (result.partial or result.held) and not (result.failures or result.division):
                     self._reads.finish_run(spec, servers, result.column_names, result.usage)
                 result.usage.startup_seconds += startup_seconds
+                is_last = part_index is None and result.partial is not None and not result.is_oversized
+                if is_last and files.has_pending_files and run.release_slot():
+                    run.set_suspended(True)
                 return await files.complete_result(result)
 
     async def _merge_sums(self, run: RunState, executor: ExecutorProcess) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ class RunState:
         self.is_waiting_for_resources = False
         self.has_own_timeout = has_own_timeout
         self.may_hold = False
+        self.release_slot: Callable[[], bool] = bool
         self.find_division: FindDivision | None = None
         self.executor: ExecutorProcess | None = None
         self._location_by_index = dict(zip((chunk.index for chunk in spec.chunks), spec.locations, strict=True))
