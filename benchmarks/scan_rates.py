@@ -62,7 +62,8 @@ def measure_cpu_seconds(cluster):
         for process in root.children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 child_kind = "readers" if "file_reader" in " ".join(process.cmdline()) else "executors"
-                times[child_kind if kind == "daemon" else kind] += sum(process.cpu_times()[:2])
+                serving_kind = "serving readers" if kind == "serving node" and child_kind == "readers" else kind
+                times[child_kind if kind == "daemon" else serving_kind] += sum(process.cpu_times()[:2])
     return times
 
 

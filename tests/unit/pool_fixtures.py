@@ -1,6 +1,7 @@
 """An `ExecutorPool` with real processes."""
 
 import asyncio
+import socket
 import time
 from contextlib import contextmanager, suppress
 
@@ -19,6 +20,8 @@ from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions
 from livehist.shipping.bundle import build_bundle
 from livehist.system.hash_secret import get_hash_secret
+from livehist.tasks import run_all
+from livehist.transport.handover import Handover, Transfer
 from livehist.transport.interface import Request, Response
 from livehist.worker.executors.pool import ExecutorPool
 
@@ -27,18 +30,25 @@ MAX_IDLE_COUNT = 4
 
 
 class ServiceNetwork:
-    """Routes every call to one file service."""
+    """Routes every call to one file service. An external payload crosses a pair of sockets."""
 
     def __init__(self, service):
         self.service = service
         self.fault = None
         self.call_count = 0
 
-    async def call(self, address, message, payload=(), *, timeout, destination=None):
+    async def call(self, address, message, payload=(), *, timeout, receive_externally=None):
         self.call_count += 1
         if self.fault is not None:
             await self.fault()
         reply = await self.service.handle_request(Request(message, b"".join(payload), None))
+        reply = await reply.deferred if reply.deferred else reply
+        if reply.external is not None:
+            transfer, (sender, receiver) = Transfer(reply.external.byte_count, bytes(32), timeout), socket.socketpair()
+            with sender, receiver:
+                sending = reply.external.send(Handover(sender, transfer))
+                if error := (await run_all([sending, receive_externally(Handover(receiver, transfer))]))[0]:
+                    raise error
         return Response(reply.message, bytearray().join(reply.payload))
 
 

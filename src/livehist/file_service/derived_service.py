@@ -87,7 +87,8 @@ class DerivedService:
                 await self._store.delete_files(names)
             case DownloadBlock(file, byte_range):
                 request = Request(ReadRanges(self._store.root.name, file), encode([byte_range]), None)
-                return b"".join((await self._files.handle_request(request)).payload)
+                reply = await self._files.handle_request(request)
+                return b"".join((await reply.deferred if reply.deferred else reply).payload)
             case CombineParts() | RecomputeChunk():
                 if self._write_parts is None:
                     raise UnavailableError(f"the node of {self._store.root.name} has no executors")

@@ -65,6 +65,7 @@ class ReaderPool:
         file_name: str | None = None,
         fetch_index: FetchIndex | None = None,
         descriptors: Sequence[int] = (),
+        is_repeatable: bool = True,
     ) -> list[Buffer]:
         """Call the reader that keeps `file_name` open, or else the least busy one. A reader that dies is replaced."""
         if file_name is None:
@@ -73,8 +74,9 @@ class ReaderPool:
             reader = self._readers[hash(file_name) % len(self._readers)]
         reader.call_count += 1
         try:
-            with suppress(OSError):
-                return await self._send_request(reader, request, payload, fetch_index, descriptors)
+            if is_repeatable:
+                with suppress(OSError):
+                    return await self._send_request(reader, request, payload, fetch_index, descriptors)
             return await self._send_request(reader, request, payload, fetch_index, descriptors)
         except OSError as error:
             raise ReadError(f"the reader process failed: {error}") from error

@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any
 
 from livehist.errors import LivehistError, ReadError
-from livehist.events.index.block_ranges import BlockRange, unpack_buffers
-from livehist.model.catalog_messages import ProbeFileService, ReadBlocks, ReadIndex, ReadRanges
+from livehist.events.index.block_ranges import unpack_buffers
+from livehist.model.catalog_messages import CheckStamps, FileRead, ProbeFileService, ReadIndex, ReadRanges
 from livehist.model.codec import Buffer, encode
 from livehist.model.credentials import Requester
 from livehist.model.derived import is_derived_root
@@ -25,20 +25,21 @@ DERIVED_PROBE_TIMEOUT = 3.0  # A derived file has a second copy in its site, so 
 _NO_REQUESTER = Requester()
 
 
-async def _request_read(
-    network: Network, address: str, message: ReadRanges | ReadIndex | ReadBlocks, payload: Buffer, **options: Any
+async def request_read(
+    network: Network, address: str, message: FileRead | CheckStamps, payload: Buffer, **options: Any
 ) -> Buffer:
-    """`options` are those of `Network.call`. A call with probes can be cancelled, so it gets no `destination`."""
+    """`options` are those of `Network.call`."""
     try:
         if is_derived_root(message.root):
             return await call_with_probes(
-                network, address, message, payload, ProbeFileService(), READ_TIMEOUT, DERIVED_PROBE_TIMEOUT
+                network, address, message, payload, ProbeFileService(), READ_TIMEOUT, DERIVED_PROBE_TIMEOUT, **options
             )
         return (await network.call(address, message, [payload], timeout=READ_TIMEOUT, **options)).payload
     except ReadError:
         raise
     except LivehistError as error:
-        raise ReadError(f"cannot read {message.file.name} from storage root {message.root}: {error}") from error
+        subject = "" if isinstance(message, CheckStamps) else f"{message.file.name} "
+        raise ReadError(f"cannot read {subject}from storage root {message.root}: {error}") from error
 
 
 async def read_remote_ranges(
@@ -48,34 +49,15 @@ async def read_remote_ranges(
     file: FileRecord,
     ranges: Sequence[tuple[int, int]],
     requester: Requester = _NO_REQUESTER,
-    **options: Any,
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return await _request_read(network, address, ReadRanges(root, file, requester), encode(ranges), **options)
-
-
-async def read_remote_blocks(
-    network: Network,
-    address: str,
-    root: str,
-    file: FileRecord,
-    block_ranges: list[BlockRange],
-    requester: Requester = _NO_REQUESTER,
-) -> list[Buffer]:
-    return unpack_buffers(
-        await _request_read(network, address, ReadBlocks(root, file, requester), encode(block_ranges))
-    )
+    return await request_read(network, address, ReadRanges(root, file, requester), encode(ranges))
 
 
 async def read_remote_index(
-    network: Network,
-    address: str,
-    root: str,
-    file: FileRecord,
-    prediction: ColumnPrediction,
-    requester: Requester = _NO_REQUESTER,
+    network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
 ) -> list[Buffer]:
-    return unpack_buffers(await _request_read(network, address, ReadIndex(root, file, prediction, requester), b""))
+    return unpack_buffers(await request_read(network, address, ReadIndex(root, file, prediction), b""))
 
 
 async def call_with_probes(
@@ -86,6 +68,7 @@ async def call_with_probes(
     probe: Message,
     timeout: float = SCAN_STEP_TIMEOUT,
     probe_timeout: float = PROBE_TIMEOUT,
+    **options: Any,
 ) -> Buffer:
     """Return the response's payload of a call that may take minutes. Raise `UnavailableError` once `probe` fails."""
 
@@ -94,7 +77,7 @@ async def call_with_probes(
             await asyncio.sleep(PROBE_INTERVAL)
             await network.call(address, probe, timeout=probe_timeout)
 
-    call = network.call(address, message, [payload], timeout=timeout)
+    call = network.call(address, message, [payload], timeout=timeout, **options)
     return (await run_with_background(call, send_probes())).payload
 
 

@@ -1,37 +1,30 @@
 """The service through which other nodes list, describe and read the files under one node's storage roots."""
 
 import asyncio
-import contextlib
-import functools
 import hashlib
 import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
-from cachetools import LRUCache
 from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.backends.credentials import allow_bearer_token
-from livehist.events.backends.local import MIN_DENSE_RANGE_BYTES, LocalFile, PageCacheShare
 from livehist.events.cache.column_cache import ColumnCache
-from livehist.events.index.block_ranges import BlockRange, check_request_size, list_byte_ranges, pack_buffers
-from livehist.events.index.planning import MAX_PREFETCH_BYTES, plan_prefetch
 from livehist.events.index.store import keep_more_indexes
-from livehist.events.listing import join_location, resolve_location
-from livehist.events.sources import FileSource, is_local, open_source
 from livehist.file_service.index_mirror import load_stored_index
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
-from livehist.file_service.read_queue import ReadQueue
+from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.recent_scans import RecentScans, read_root_stamps, sum_stamps
+from livehist.file_service.root_reads import RootReads
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
 from livehist.file_service.user_processes import UserProcesses, UserSession
-from livehist.file_service.user_reads import serve_user_read
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     MAX_CONCURRENT_URL_SCANS,
+    CheckStamps,
     DescribeFiles,
     Descriptions,
     FileRequest,
@@ -44,13 +37,13 @@ from livehist.model.catalog_messages import (
     ReadIndex,
     ReadRanges,
     ScanDepth,
+    StreamExtents,
 )
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.codec import decode, encode
 from livehist.model.credentials import CurrentCredential, GetCredential, Requester
 from livehist.model.derived import is_derived_root
-from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
+from livehist.model.files import StorageRoot, is_url
 from livehist.model.urls import has_wildcards, is_http_url, strip_credentials
-from livehist.system import hung_paths
 from livehist.tasks import get_time, run_all
 from livehist.transport.interface import Reply, Request
 
@@ -58,23 +51,7 @@ URLS_PER_PROCESS = 64
 FILES_PER_PROCESS = 64
 # A site's answer waits for all its roots, so a slow one postpones its other files after this long.
 MAX_DESCRIBE_SECONDS = 3.0
-MAX_JOB_COUNT = 1024
-MAX_CONCURRENT_USER_READS = 16
 MAX_LOADED_INDEX_BYTES = 128 << 20
-
-_NO_INDEX = b"".join(pack_buffers([b""]))
-
-
-def _read_ranges(ranges: list[tuple[int, int]], share: PageCacheShare, source: FileSource) -> list[Buffer]:
-    """A disk gets all small ranges at once. For large ones, the kernel's own readahead has cheaper pages."""
-    if isinstance(handle := source.handle, LocalFile) and ranges and min(size for _, size in ranges) > 0:
-        with contextlib.suppress(ReadError):  # `source` reopens the file, or names the fault.
-            if (byte_count := sum(size for _, size in ranges)) < len(ranges) * MIN_DENSE_RANGE_BYTES:
-                handle.start_readahead(ranges)
-            elif not share.admit_read(handle, ranges[len(ranges) // 2], byte_count):
-                return handle.read_directly(ranges)
-            return [handle.read_concatenation(ranges)]
-    return source.read_ranges(ranges)
 
 
 class FileService:
@@ -91,10 +68,10 @@ class FileService:
         url_policy: UrlPolicy = UrlPolicy.REQUIRE_ISOLATION,
         column_cache: ColumnCache | None = None,
         user_processes: UserProcesses | None = None,
+        readers: ReaderPool | None = None,
     ) -> None:
         self._user_processes = user_processes
-        self._user_read_permits = asyncio.Semaphore(MAX_CONCURRENT_USER_READS)
-        self._column_cache = column_cache or ColumnCache(slot_count=0)
+        self.readers = readers or ReaderPool(process_count)
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
         self._process_count = process_count
@@ -105,14 +82,18 @@ class FileService:
                 allow_bearer_token(root.location)
         root_paths = [path for root in storage_roots for path in root.list_local_paths()]
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
-        self._read_queues = {name: ReadQueue() for name in self._roots}
-        self._page_cache_shares = LRUCache[Requester, PageCacheShare](MAX_JOB_COUNT)
+        column_cache = column_cache or ColumnCache(slot_count=0)
+        self._reads = {
+            root.name: RootReads(root, process_count, self.readers, self.index_requests, column_cache, user_processes)
+            for root in storage_roots
+        }
         self._recent_scans = RecentScans()
 
     def start(self) -> None:
         keep_more_indexes(MAX_LOADED_INDEX_BYTES)
         if not all(map(is_derived_root, self._roots)):
             self._scanners.start()
+            self.readers.fork_client.start_server()
 
     async def handle_request(self, request: Request) -> Reply:
         if request.user is not None:
@@ -129,32 +110,20 @@ class FileService:
                 return Reply(payload=[encode(await self._describe_files(root, files, depth, user))])
             case GetCredential(requester) if self._user_processes is not None:
                 return Reply(CurrentCredential(await self._user_processes.credentials.get_credential(requester)))
-            case ReadRanges() | ReadBlocks() | ReadIndex() as read if self._get_root(read.root).has_user_credentials:
-                session, user_root = UserSession.open(self._user_processes, read.requester), self._roots[read.root]
-                async with self._user_read_permits:
-                    parts = await serve_user_read(session, self.index_requests, user_root, read, request.payload)
-                return Reply(payload=parts, is_urgent=True)
-            case ReadRanges(requester=requester) as read:
-                ranges = decode(request.payload, list[tuple[int, int]])
-                byte_count = check_request_size(ranges)
-                share = self._page_cache_shares.setdefault(requester, PageCacheShare())
-                return await self._read_file(read, byte_count, functools.partial(_read_ranges, ranges, share))
-            case ReadBlocks(file=file) as read:
-                block_ranges = decode(request.payload, list[BlockRange])
-                byte_count = check_request_size(list_byte_ranges(block_ranges))
-                return await self._read_file(
-                    read, byte_count, lambda source: pack_buffers(self._read_blocks(source, file, block_ranges))
-                )
-            case ReadIndex(prediction=prediction) as read if 0 <= prediction.start <= prediction.stop:
-                return await self._serve_index(read)
+            case ReadRanges() | ReadBlocks() | ReadIndex() | StreamExtents() as read:
+                return await self._reads[self._get_root(read.root).name].serve_read(read, request.payload)
+            case CheckStamps(root):
+                keys = decode(request.payload, list[tuple[str, bytes]])
+                return Reply(payload=[await self._reads[self._get_root(root).name].check_stamps(keys)])
         raise InvalidRequestError(f"unexpected request {type(request.message).__name__}")
 
     def close(self) -> None:
         self.index_requests.close()
         self._scanners.close()
         self._url_scanner.stop_fork_servers()
-        for queue in self._read_queues.values():
-            queue.close()
+        self.readers.close()
+        for reads in self._reads.values():
+            reads.queue.close()
 
     def _get_root(self, root_name: str) -> StorageRoot:
         if root_name not in self._roots:
@@ -199,10 +168,10 @@ class FileService:
         origin = f" in storage root {root_name}" if root else ""
         descriptions, deadline = Descriptions(), get_time() + MAX_DESCRIBE_SECONDS
         if root is not None and depth is ScanDepth.STAMP:
-            stamps = await read_root_stamps(root, names := [file.name for file in files], self._read_queues[root_name])
+            stamps = await read_root_stamps(root, names := [file.name for file in files], self._reads[root_name].queue)
             return Descriptions(stamp_sum=sum_stamps(zip(names, stamps, strict=True)))
         if root is not None and depth is ScanDepth.HEADER:
-            descriptions, files = await self._recent_scans.split_files(root, files, self._read_queues[root_name])
+            descriptions, files = await self._recent_scans.split_files(root, files, self._reads[root_name].queue)
         tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
         remaining_tasks, scanners = iter(tasks), self._select_scanners(root, user)
 
@@ -242,50 +211,3 @@ class FileService:
         )
         descriptions.postponed = [(task.name, task.tree) for task in remaining_tasks] if root else []
         return descriptions
-
-    def _read_blocks(self, source: FileSource, file: FileRecord, block_ranges: list[BlockRange]) -> list[Buffer]:
-        """A block range that this node has transcoded is sent in that form, which spares the caller its decompression.
-
-        The stamp of a URL can survive an edit, so its block ranges need checksums for that.
-        """
-        cached = [
-            self._column_cache.load_range(file, block_range) if block_range.checksums or is_local(source) else None
-            for block_range in block_ranges
-        ]
-        missing_ranges = [block_range for block_range, entry in zip(block_ranges, cached, strict=True) if entry is None]
-        stored = iter(source.read_blocks(missing_ranges))
-        return [next(stored) if entry is None else entry for entry in cached]
-
-    def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
-        if (index := source.identity.file_index) is None:
-            return [_NO_INDEX]
-        return pack_buffers([source.identity.index, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
-
-    async def _serve_index(self, request: ReadIndex) -> Reply:
-        read = functools.partial(self._read_index, file=request.file, prediction=request.prediction)
-        if (reply := await self._read_file(request, MAX_PREFETCH_BYTES, read)).payload != [_NO_INDEX]:
-            return reply
-        await self.index_requests.request_index(self._roots[request.root], request.file)
-        return await self._read_file(request, MAX_PREFETCH_BYTES, read)
-
-    async def _read_file(
-        self,
-        request: ReadRanges | ReadBlocks | ReadIndex,
-        expected_byte_count: int,
-        read: Callable[[FileSource], list[Buffer]],
-    ) -> Reply:
-        root, file = self._get_root(request.root), request.file
-        hung_paths.check_path(location := join_location(root.location, file.name))
-
-        def read_source() -> list[Buffer]:
-            with contextlib.closing(
-                open_source(resolve_location(root.location, file.name), file, root.index_directory)
-            ) as source:
-                return read(source)
-
-        timer = asyncio.get_running_loop().call_later(hung_paths.HANG_TIMEOUT_SECONDS, hung_paths.start_probe, location)
-        try:
-            payload = await self._read_queues[root.name].run_read(expected_byte_count, read_source, request.requester)
-        finally:
-            timer.cancel()
-        return Reply(payload=payload, is_urgent=True)

@@ -1,7 +1,15 @@
 """The messages that a pool worker may send to a sub-master or to another worker. Masters accept none."""
 
 from livehist.errors import AuthenticationError
-from livehist.model.catalog_messages import GetStoredIndex, ProbeFileService, ReadBlocks, ReadIndex, ReadRanges
+from livehist.model.catalog_messages import (
+    CheckStamps,
+    GetStoredIndex,
+    ProbeFileService,
+    ReadBlocks,
+    ReadIndex,
+    ReadRanges,
+    StreamExtents,
+)
 from livehist.model.control_messages import Probe, Report
 from livehist.model.credentials import GetCredential
 from livehist.model.derived import is_derived_root
@@ -13,6 +21,7 @@ from livehist.transport.pool_workers import split_worker_address
 
 # Those that name no sender. `is_permitted` checks the others.
 _ANONYMOUS_TYPES = (
+    CheckStamps,
     CopyFile,
     DeliverPart,
     DescribeSite,
@@ -25,6 +34,7 @@ _ANONYMOUS_TYPES = (
     ReadBlocks,
     ReadIndex,
     ReadRanges,
+    StreamExtents,
     SumShard,
 )
 

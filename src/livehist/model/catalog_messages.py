@@ -114,11 +114,15 @@ class ProbeFileService(Message):
 
 
 class ReadRanges(Message):
-    """To a file service. The payload is an encoded list of (offset, size); the response's is their concatenation."""
+    """To a file service. The payload is an encoded list of (offset, size); the response's is their concatenation.
+
+    In every read, `priority` is that of the job on the calling worker.
+    """
 
     root: str
     file: FileRecord
     requester: Requester = Requester()
+    priority: float = 1.0
 
 
 class ReadBlocks(Message):
@@ -127,6 +131,7 @@ class ReadBlocks(Message):
     root: str
     file: FileRecord
     requester: Requester = Requester()
+    priority: float = 1.0
 
 
 class ReadIndex(Message):
@@ -136,6 +141,29 @@ class ReadIndex(Message):
     file: FileRecord
     prediction: ColumnPrediction
     requester: Requester = Requester()
+    priority: float = 1.0
+
+
+class StreamExtents(Message):
+    """Like `ReadRanges`, for 64-bit pairs of (offset, size). Reader processes move the response's payload."""
+
+    root: str
+    file: FileRecord
+    requester: Requester = Requester()
+    priority: float = 1.0
+
+
+FileRead = ReadRanges | ReadBlocks | ReadIndex | StreamExtents
+
+
+class CheckStamps(Message):
+    """To a file service. The payload is an encoded list of (name, `FileRecord.content_key`).
+
+    The response's has a byte for each: 1 if the file is unchanged since it was last read, or 0 if only a read can tell.
+    It is empty if that holds for every file of the root, as at a URL.
+    """
+
+    root: str
 
 
 class GetStoredIndex(Message):

@@ -19,7 +19,7 @@ from livehist.model.codec import Buffer
 from livehist.system.spool import iter_slices, release_pages
 from livehist.transport.frames import MAX_RECORD_BYTES, Bulk
 
-_TAG_BYTES = 16
+TAG_BYTES = 16
 _NONCE_BYTES = 12
 _MIN_UNCOPIED_BYTES = 64 << 10
 _SYSTEM_CALL_TIMEOUT = struct.pack("ll", 0, 250_000)  # struct timeval
@@ -42,6 +42,17 @@ def split_records(payload: Sequence[Buffer]) -> list[Buffer]:
     return records
 
 
+def encrypt_record(cipher: AESGCM, index: int, record: Buffer, destination: memoryview) -> None:
+    cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), record, None, destination)
+
+
+def decrypt_record(cipher: AESGCM, index: int, ciphertext: memoryview, destination: memoryview) -> None:
+    try:
+        cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, destination)
+    except InvalidTag as error:
+        raise ProtocolError(f"payload record {index} failed authentication") from error
+
+
 class BulkSocket:
     """A socket in blocking mode. `buffered` has bytes that were already read from it; they are consumed in place."""
 
@@ -55,31 +66,34 @@ class BulkSocket:
     def send_records(self, records: Sequence[Buffer], key: bytes | None) -> None:
         if key is None:
             for record in records:
-                self._transfer_all(self._socket.send, memoryview(record))
+                self.send_all(memoryview(record))
                 release_pages(record)
             return
-        cipher, scratch = AESGCM(key), np.empty(max(map(len, records)) + _TAG_BYTES, np.uint8).data
+        cipher, scratch = AESGCM(key), np.empty(max(map(len, records)) + TAG_BYTES, np.uint8).data
         for index, record in enumerate(records):
-            ciphertext = scratch[: len(record) + _TAG_BYTES]
-            cipher.encrypt_into(index.to_bytes(_NONCE_BYTES), record, None, ciphertext)
+            ciphertext = scratch[: len(record) + TAG_BYTES]
+            encrypt_record(cipher, index, record, ciphertext)
             release_pages(record)
-            self._transfer_all(self._socket.send, ciphertext)
+            self.send_all(ciphertext)
 
     def receive_records(self, bulk: Bulk, destination: memoryview) -> None:
         if bulk.key is None:
             for part in iter_slices([destination]):
-                self._transfer_all(self._receive_into, part)
+                self.receive_all(part)
             return
-        cipher, scratch = AESGCM(bulk.key), np.empty(max(bulk.record_sizes) + _TAG_BYTES, np.uint8).data
+        cipher, scratch = AESGCM(bulk.key), np.empty(max(bulk.record_sizes) + TAG_BYTES, np.uint8).data
         for index, size in enumerate(bulk.record_sizes):
-            ciphertext = scratch[: size + _TAG_BYTES]
-            self._transfer_all(self._receive_into, ciphertext)
-            try:
-                cipher.decrypt_into(index.to_bytes(_NONCE_BYTES), ciphertext, None, destination[:size])
-            except InvalidTag as error:
-                raise ProtocolError(f"payload record {index} failed authentication") from error
+            ciphertext = scratch[: size + TAG_BYTES]
+            self.receive_all(ciphertext)
+            decrypt_record(cipher, index, ciphertext, destination[:size])
             release_pages(destination[:size])
             destination = destination[size:]
+
+    def send_all(self, content: memoryview) -> None:
+        self._transfer_all(self._socket.send, content)
+
+    def receive_all(self, destination: memoryview) -> None:
+        self._transfer_all(self._receive_into, destination)
 
     def _receive_into(self, destination: memoryview) -> int:
         if not self._buffered:

@@ -7,13 +7,14 @@ from collections.abc import Callable, Sequence
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.model import codec
 from livehist.model.codec import Buffer, count_bytes
-from livehist.model.message import Message
+from livehist.model.message import Done, Message
 from livehist.tasks import run_all
 from livehist.transport import frames
 from livehist.transport.bulk import split_records
 from livehist.transport.connection import Connection, check_payload_size
 from livehist.transport.credentials import Credentials
-from livehist.transport.frames import Accepted, Envelope, Failure, Stripe, Trailer
+from livehist.transport.frames import Accepted, Envelope, ExternalEnvelope, Failure, Stripe, Trailer
+from livehist.transport.handover import ReceiveExternally
 from livehist.transport.interface import OutgoingMessage, Response
 from livehist.transport.links import WorkerLinks
 from livehist.transport.pool import ConnectionPool
@@ -41,7 +42,7 @@ class Caller:
         payload: Sequence[Buffer],
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
-        destination: memoryview | None = None,
+        receive_externally: ReceiveExternally | None = None,
     ) -> Response:
         size = count_bytes(payload)
         check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
@@ -57,7 +58,9 @@ class Caller:
                 await run_all(add_connection() for _ in range(stripe_count - 1))
                 outcome = await _exchange_stripes(connections, message, payload, timeout)
             else:
-                outcome = await _exchange(connections[0], message, payload, timeout, destination=destination)
+                outcome = await _exchange(
+                    connections[0], message, payload, timeout, receive_externally=receive_externally
+                )
             if outcome is None:
                 raise ProtocolError("the request was accepted, but not answered")
         except (OSError, ProtocolError) as error:
@@ -106,7 +109,7 @@ async def _exchange(
     payload: Sequence[Buffer],
     timeout: float,
     stripe: Stripe | None = None,
-    destination: memoryview | None = None,
+    receive_externally: ReceiveExternally | None = None,
 ) -> Response | Failure | None:
     """Send a request and return its outcome, or None if the outcome arrives on the connection of another stripe."""
     await connection.send_envelope(message, payload, timeout, stripe)
@@ -115,9 +118,11 @@ async def _exchange(
         pass
     match frame:
         case Envelope() as envelope:
-            payloads = [await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout, destination)]
+            payloads = [await connection.receive_payload(envelope, frames.MAX_PAYLOAD_BYTES, timeout)]
             response = codec.decode(await connection.receive_message(envelope, timeout, payloads), Message)
             return Response(response, payloads[0], tuple(payloads[1:]))
+        case ExternalEnvelope() as external if receive_externally is not None:
+            return await connection.receive_externally(external, receive_externally, timeout) or Response(Done(), b"")
         case Failure() as failure:
             if failure.closes_connection:
                 connection.stream.close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import socket
 from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import TypeVar
@@ -13,7 +14,8 @@ from livehist.system.spool import allocate_buffer, has_memory
 from livehist.tasks import create_bulk_threads
 from livehist.transport import frames
 from livehist.transport.bulk import split_records
-from livehist.transport.frames import Bulk, Envelope, Frame, Stripe, Trailer
+from livehist.transport.frames import Bulk, Envelope, ExternalEnvelope, Failure, Frame, Stripe, Trailer
+from livehist.transport.handover import ExternalPayload, Handover, ReceiveExternally, Transfer
 from livehist.transport.interface import OutgoingMessage
 from livehist.transport.stream import Stream
 
@@ -52,14 +54,12 @@ class Connection:
     async def receive_body(self, size: int, timeout: float) -> Frame:
         return frames.decode_body(await self.stream.read_exactly(size, timeout))
 
-    async def receive_payload(
-        self, envelope: Envelope, max_bytes: int, timeout: float, destination: memoryview | None = None
-    ) -> Buffer:
+    async def receive_payload(self, envelope: Envelope, max_bytes: int, timeout: float) -> Buffer:
         if envelope.bulk is None:
             return envelope.inline_payload
         size = sum(envelope.bulk.record_sizes)
         check_payload_size(size, max_bytes)
-        payload = destination if destination is not None and len(destination) == size else await allocate_payload(size)
+        payload = await allocate_payload(size)
         await self.receive_bulk(envelope.bulk, payload, timeout)
         return payload
 
@@ -69,6 +69,37 @@ class Connection:
         await self.stream.run_bulk_transfer(
             self._threads, lambda bulk_socket: bulk_socket.receive_records(bulk, destination), timeout
         )
+
+    async def receive_externally(
+        self, envelope: ExternalEnvelope, receive: ReceiveExternally, timeout: float
+    ) -> Failure | None:
+        """Return the sender's error, if it has aborted the payload."""
+        if self.stream.is_encrypted and envelope.key is None:
+            raise ProtocolError("a payload on a TLS connection must be encrypted")
+
+        async def hand_over(duplicate: socket.socket, buffered: bytearray) -> bool:
+            with duplicate:
+                transfer = Transfer(envelope.byte_count, envelope.key, timeout)
+                result = await receive(Handover(duplicate, transfer, bytes(buffered)))
+            buffered[:] = result[1:]
+            return bool(result[0])
+
+        if not await self.stream.lend_socket(hand_over, timeout):
+            return None
+        if not isinstance(frame := await self.receive_frame(timeout), Failure):
+            raise ProtocolError(f"expected Failure, received {type(frame).__name__}")
+        return frame
+
+    async def send_externally(self, payload: ExternalPayload, timeout: float) -> Exception | None:
+        """Return the error that has aborted `payload`, which the caller must send next."""
+        transfer = Transfer(payload.byte_count, secrets.token_bytes(32) if self.stream.is_encrypted else None, timeout)
+
+        async def hand_over(duplicate: socket.socket, _: bytearray) -> Exception | None:
+            with duplicate:
+                return await payload.send(Handover(duplicate, transfer))
+
+        await self.send_frame(ExternalEnvelope(transfer.byte_count, transfer.key), timeout)
+        return await self.stream.lend_socket(hand_over, timeout)
 
     async def receive_message(self, envelope: Envelope, timeout: float, payloads: list[Buffer] | None = None) -> bytes:
         """Return the encoded message of `envelope`, whose payload has been received. Append others to `payloads`."""

@@ -83,7 +83,14 @@ class ConnectBack(Struct, array_like=True, tag=6):
     """To a pool worker: open a connection to this node, and serve calls on it."""
 
 
-Frame = Hello | Accepted | OneWay | Envelope | Failure | Trailer | ConnectBack
+class ExternalEnvelope(Struct, array_like=True, tag=7):
+    """A response whose payload follows in the format of `handover`. A `Failure` follows if that is aborted."""
+
+    byte_count: Annotated[int, Meta(ge=0, le=MAX_PAYLOAD_BYTES)]
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)] | None
+
+
+Frame = Hello | Accepted | OneWay | Envelope | Failure | Trailer | ConnectBack | ExternalEnvelope
 
 _DECODER: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 _ERROR_TYPES = {

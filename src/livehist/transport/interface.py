@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer
 from livehist.model.message import Done, Message
+from livehist.transport.handover import ExternalPayload, ReceiveExternally
 
 M = TypeVar("M", bound=Message)
 # With a future, the payload travels at once, but the peer receives neither until the future has its result.
@@ -32,6 +33,7 @@ class Reply(NamedTuple):
     With `deferred`, the caller gets that task's outcome instead, and does not time out meanwhile. The task is
     cancelled if the caller disconnects. A `continuation` yields further payloads, and last the message, which replaces
     `message`. Each is sent as soon as it is ready, and the caller does not time out meanwhile.
+    An `external` payload is sent by another process, in place of `message` and `payload`.
     """
 
     message: OutgoingMessage = Done()
@@ -39,6 +41,7 @@ class Reply(NamedTuple):
     is_urgent: bool = False
     deferred: "asyncio.Task[Reply] | None" = None
     continuation: AsyncIterator[Sequence[Buffer] | Message] | None = None
+    external: ExternalPayload | None = None
 
 
 class Response(NamedTuple):
@@ -82,14 +85,14 @@ class Network(Protocol):
         *,
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
-        destination: memoryview | None = None,
+        receive_externally: ReceiveExternally | None = None,
     ) -> Response:
         """Call the handler at `address`, and raise any `LivehistError` that it raises.
 
         Raises `UnavailableError` if the connection fails or no byte moves for `timeout` seconds. That timeout starts
         again if `is_peer_stalled()` holds when it expires; TCP still detects a peer that is lost or accepts no bytes.
         Cancellation closes the connection. The caller owns the response's payload, as a handler owns a request's.
-        A large payload of the size of `destination` is received there. After a cancellation, a part may still arrive.
+        `receive_externally` takes a `Reply.external`, and the response then has no payload.
         """
 
     async def open_connection(self, address: str) -> None:

@@ -304,7 +304,10 @@ class Listener:
         else:
             if reply.is_urgent:
                 connection = Connection(connection.stream, self._urgent_threads)
-            if reply.continuation is None:
+            if reply.external is not None:
+                if abort_error := await connection.send_externally(reply.external, TRANSFER_TIMEOUT_SECONDS):
+                    await _send_error(connection, abort_error, closes_connection=False)
+            elif reply.continuation is None:
                 await connection.send_envelope(reply.message, reply.payload, TRANSFER_TIMEOUT_SECONDS)
             else:
                 await connection.send_continued(reply.payload, reply.continuation, TRANSFER_TIMEOUT_SECONDS)

@@ -5,9 +5,9 @@ import contextlib
 import datetime
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
-from typing import Any, cast
+from typing import Any, TypeVar, cast
 
 from livehist.errors import AuthenticationError
 from livehist.model.codec import Buffer
@@ -17,6 +17,8 @@ from livehist.transport.socket_options import configure_socket, count_unacknowle
 _READ_AHEAD_BYTES = 192 << 10
 _TLS_HEADER_BYTES = 5
 _TLS_CONTENT_TYPES = range(20, 24)
+
+T = TypeVar("T")
 
 
 class Stream(asyncio.Protocol):
@@ -128,11 +130,8 @@ class Stream(asyncio.Protocol):
         self, threads: Executor, transfer: Callable[[BulkSocket], None], timeout: float
     ) -> None:
         """Give a thread exclusive use of the socket, in blocking mode, for the duration of `transfer`."""
-        await self.drain(timeout)
-        duplicate = self.get_socket().dup()  # The thread's descriptor stays valid if the stream is closed.
-        self.transport.pause_reading()
 
-        def run_transfer() -> None:
+        def run_transfer(duplicate: socket.socket) -> None:
             with duplicate:
                 duplicate.setblocking(True)
                 try:
@@ -140,15 +139,26 @@ class Stream(asyncio.Protocol):
                 finally:
                     duplicate.setblocking(False)
 
+        await self.lend_socket(lambda lent, _: self._loop.run_in_executor(threads, run_transfer, lent), timeout)
+
+    async def lend_socket(self, borrow: Callable[[socket.socket, bytearray], Awaitable[T]], timeout: float) -> T:
+        """Call `borrow` with a duplicate of the socket, which it must close, and the bytes already read from it.
+
+        It consumes those in place. If it raises, the stream is closed.
+        """
+        await self.drain(timeout)
+        duplicate = self.get_socket().dup()  # It stays valid if the stream is closed.
+        self.transport.pause_reading()
         try:
-            await self._loop.run_in_executor(threads, run_transfer)
+            result = await borrow(duplicate, self._received)
         except BaseException:
             with contextlib.suppress(OSError), self.get_socket().dup() as tcp_socket:
-                tcp_socket.shutdown(socket.SHUT_RDWR)  # Interrupts the thread's system call.
+                tcp_socket.shutdown(socket.SHUT_RDWR)  # Interrupts the borrower's system call.
             self.close()
             raise
         self._unsent_byte_count = self._count_unsent_bytes()
         self.transport.resume_reading()
+        return result
 
     async def _load_tls_record(self, timeout: float | None) -> int:
         await self._wait_for_bytes(_TLS_HEADER_BYTES, timeout)

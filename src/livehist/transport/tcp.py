@@ -12,6 +12,7 @@ from livehist.transport.caller import Caller
 from livehist.transport.connection import Connection
 from livehist.transport.credentials import Credentials
 from livehist.transport.frames import ConnectBack, Failure, OneWay, build_error
+from livehist.transport.handover import ReceiveExternally
 from livehist.transport.interface import Handler, OutgoingMessage, Response
 from livehist.transport.links import WorkerLinks
 from livehist.transport.listener import TRANSFER_TIMEOUT_SECONDS, Listener
@@ -51,10 +52,10 @@ class TcpNetwork:
         *,
         timeout: float,
         is_peer_stalled: Callable[[], bool] = bool,
-        destination: memoryview | None = None,
+        receive_externally: ReceiveExternally | None = None,
     ) -> Response:
         address = self._routes.get(address, address)
-        return await self._caller.call(address, message, payload, timeout, is_peer_stalled, destination)
+        return await self._caller.call(address, message, payload, timeout, is_peer_stalled, receive_externally)
 
     async def open_connection(self, address: str) -> None:
         await self._caller.open_connection(self._routes.get(address, address))

@@ -20,7 +20,7 @@ from livehist.environment.profile import describe_mismatch, encode_profile
 from livehist.errors import AuthenticationError, LivehistError, UnavailableError
 from livehist.file_service.derived_service import FileServer
 from livehist.file_service.index_mirror import IndexMirror
-from livehist.model.catalog_messages import ReadBlocks, ReadIndex, ReadRanges
+from livehist.model.catalog_messages import FileRead
 from livehist.model.client_messages import DrainNode, DrainProgress
 from livehist.model.control_messages import Directive, Probe, ProbeReply, Report
 from livehist.model.derived import is_derived_root
@@ -119,6 +119,9 @@ class WorkerServer:
     def get_parent_address(self) -> str:
         return self._machine.uplink.parent_address
 
+    def get_priority(self, job_id: str) -> float:
+        return self._machine.slots.get_priority(job_id)
+
     def measure_detached_seconds(self) -> float:
         """Return for how long the worker has had no lease."""
         return max(0.0, get_time() - max(self._machine.uplink.lease_deadline, self._started_at))
@@ -185,8 +188,8 @@ class WorkerServer:
                 self._shard_request_count, self._shard_served_at = self._shard_request_count - 1, get_time()
         if isinstance(request.message, DrainNode):
             return Reply(DrainProgress(self._machine.drain_chunks()))
-        if isinstance(request.message, ReadRanges | ReadBlocks | ReadIndex):
-            await self._serving_gate.wait_for_turn(request.message.requester.scope)
+        if isinstance(request.message, FileRead):
+            await self._serving_gate.wait_for_turn(request.message.requester.scope, request.message.priority)
         if isinstance(call := request.message, RecomputeChunk) and describe_mismatch(self._profile, call.job.profile):
             raise UnavailableError(f"worker {self._name} has {describe_mismatch(self._profile, call.job.profile)}")
         return await self._file_service.handle_request(request)

@@ -23,16 +23,18 @@ from livehist.executor.file_reader import TranscodeBlocks
 from livehist.executor.protocol import ReadRemote, RunSpec, SharedStatus
 from livehist.executor.read_buffer import ReadBuffer
 from livehist.executor.sources import RunSources
+from livehist.file_service.root_reads import RootReads
 from livehist.file_service.service import FileService
-from livehist.model.catalog_messages import ScanDepth
+from livehist.model.catalog_messages import CheckStamps, ScanDepth
 from livehist.model.chunks import Chunk
 from livehist.model.codec import encode
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions, Usage
-from livehist.worker.reads import cache_policy, idle_queue
+from livehist.transport.interface import Reply
+from livehist.worker.reads import cache_policy, idle_queue, served_roots
 from livehist.worker.reads.prediction import ColumnPredictor
+from livehist.worker.reads.served_roots import MAX_CALLS_PER_SLOT
 from livehist.worker.reads.service import (
-    MAX_CALLS_PER_SLOT_AND_ROOT,
     MAX_PREFETCHES_PER_SLOT,
     PREFETCH_DEPTH,
     ReadService,
@@ -109,7 +111,8 @@ class Worker:
 
 
 @pytest.fixture
-def worker(tmp_path):
+def worker(tmp_path, monkeypatch):
+    monkeypatch.setattr(served_roots, "SLOW_READ_SECONDS", 1e6)
     with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
         yield (worker := Worker(tmp_path, runner))
         worker.stop()
@@ -278,12 +281,63 @@ def test_rewritten_file_is_not_served_from_the_cache(worker, replica):
         worker.check_columns(worker.add_file(write_lzma, replica, columns), expected=columns)
 
 
+def prefetch_files(worker, files, job_ids):
+    """Return the number of network calls."""
+
+    async def prefetch_chunks():
+        chunks = [Chunk(index, index, "data", file, 0, ENTRY_COUNT) for index, file in enumerate(files)]
+        jobs = list(map(build_job, job_ids))
+        await asyncio.gather(*(worker.service.prefetch_chunk(job, item, SERVERS) for job in jobs for item in chunks))
+
+    worker.network.call_count = 0
+    worker.runner.run(prefetch_chunks())
+    return worker.network.call_count
+
+
+def add_copies(worker, count):
+    write_ttree(worker.directory / "sample", COLUMNS)
+    paths = [shutil.copy(worker.directory / "sample", worker.directory / f"copy{index}") for index in range(count)]
+    records = (describe_file(str(path), path.name, "Events", worker.root.index_directory) for path in paths)
+    return [replace(record, replicas=("remote",)) for record in records]
+
+
+def test_one_call_checks_all_cached_files_of_a_root(worker):
+    files = add_copies(worker, 20)
+    assert prefetch_files(worker, files, ["first"]) == 20
+    assert sum(prefetch_files(worker, [file], ["second"]) for file in files) == 1
+    (worker.directory / files[3].name).unlink()
+    assert prefetch_files(worker, files[:1], ["third"]) == 1
+    with pytest.raises(ReadError, match="copy3"):
+        worker.check_columns(files[3], "third")
+
+
+@pytest.mark.parametrize(("priority", "expected_count"), [(1.0, 1), (100.0, 2)])
+def test_concurrent_jobs_share_a_fetch_unless_one_is_more_urgent(worker, monkeypatch, priority, expected_count):
+    monkeypatch.setattr(worker.service, "_get_priority", {"first": 1.0, "a": 1.0, "b": priority}.get)
+    prefetch_files(worker, files := add_copies(worker, 1), ["first"])
+    worker.service.predictor.record_names(build_job("first"), frozenset(NAMES))
+    monkeypatch.setattr(RootReads, "_read_blocks", read_blocks := mock.create_autospec(RootReads._read_blocks))
+    read_blocks.side_effect = lambda _, source, file, block_ranges: source.read_blocks(block_ranges)
+    prefetch_files(worker, files, "ab")
+    assert read_blocks.call_count == expected_count
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_large_job_caches_small_chunks_of_a_slow_root(worker, monkeypatch, is_slow):
+    monkeypatch.setattr(cache_policy, "MAX_ADMITTED_BYTES", 0)
+    monkeypatch.setattr(served_roots, "SLOW_READ_SECONDS", -1 if is_slow else 1e6)
+    first, second = add_copies(worker, 2)
+    worker.check_columns(first, "scan")
+    worker.check_columns(second, "scan")
+    assert (worker.check_columns(second, "next") == 1) == is_slow
+
+
 @pytest.mark.parametrize("write_file", [write_ttree, write_lzma])
 def test_corrupt_transfer_is_reported_and_not_cached(worker, monkeypatch, write_file):
     file = worker.add_file(write_file, "remote")
     with monkeypatch.context() as patch, pytest.raises(ReadError, match="'MET_pt' of sample is corrupt"):
         patch.setattr(
-            FileService,
+            RootReads,
             "_read_blocks",
             lambda *arguments: [bytes(block_range.byte_count) for block_range in arguments[-1]],
         )
@@ -308,7 +362,7 @@ def test_prefetches_beyond_the_limit_wait(worker):
         chunks = [Chunk(index, index, "data", replace(file, name=str(index)), 0, 1) for index in range(20)]
         prefetches = asyncio.gather(*(worker.service.prefetch_chunk(build_job("a"), item, SERVERS) for item in chunks))
         await asyncio.sleep(0.1)
-        assert worker.network.call_count == MAX_CALLS_PER_SLOT_AND_ROOT
+        assert worker.network.call_count == MAX_CALLS_PER_SLOT
         assert len(worker.service._prefetches) == MAX_PREFETCHES_PER_SLOT
         is_link_up.set()
         await prefetches
@@ -424,6 +478,8 @@ def test_prediction_prefers_the_job_then_its_user_then_the_majority():
 
 def test_executor_that_skips_opening_a_file_gets_no_cached_blocks_that_its_user_may_not_read(worker, monkeypatch):
     async def deny_bob(request):
+        if isinstance(request.message, CheckStamps):  # As for a root with users' credentials.
+            return Reply()
         if request.message.requester.user == "bob":
             raise ReadError("permission denied")
         return await handle_request(request)

@@ -34,7 +34,7 @@ from livehist.model.chunks import Chunk
 from livehist.model.files import StorageRoot
 from livehist.model.queries import Job, QueryOptions, Usage
 from livehist.system.channel import AsyncChannel, BlockingChannel
-from livehist.worker.reads import cache_policy
+from livehist.worker.reads import cache_policy, served_roots
 from livehist.worker.reads.request_server import RequestServer
 from livehist.worker.reads.service import ReadService
 from tests.event_files import build_columns, invert_byte, register_file, write_parquet, write_rntuple, write_ttree
@@ -157,6 +157,7 @@ class Daemon:
 def daemon(request, tmp_path, monkeypatch, require_program):
     """Every job is too large to be cached at its first read."""
     monkeypatch.setattr(cache_policy, "MAX_ADMITTED_BYTES", 0)
+    monkeypatch.setattr(served_roots, "SLOW_READ_SECONDS", math.inf)
     with contextlib.ExitStack() as stack:
         if (protocol := getattr(request, "param", "node")) == "node":
             (directory := tmp_path / "data").mkdir()

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError, UnavailableError
 from livehist.events.files import describe_file
-from livehist.events.index.block_ranges import MAX_REQUEST_BYTES
+from livehist.events.index.block_ranges import MAX_REQUEST_BYTES, unpack_buffers
 from livehist.events.index.file_index import FileIndex, IndexBuilder
 from livehist.events.index.planning import plan_prefetch
 from livehist.events.index.store import IndexStore, decode_record
-from livehist.file_service import read_queue, remote, scanner, scanner_pool
+from livehist.file_service import remote, scanner, scanner_pool
 from livehist.file_service import service as service_module
 from livehist.file_service.patterns import make_relative, normalize_pattern
 from livehist.file_service.service import FileService
@@ -22,6 +22,7 @@ from livehist.model.catalog_messages import (
     DescribeFiles,
     Descriptions,
     FileRequest,
+    ReadBlocks,
     ReadRanges,
     ScanDepth,
 )
@@ -89,7 +90,8 @@ def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
     block_ranges = plan_prefetch(decode_record(index, FileIndex), prediction)
     assert len(block_ranges) == 2  # Muon_pt and its counter
     assert entries == [read_ranges(network, file, block_range.ranges) for block_range in block_ranges]
-    assert entries == asyncio.run(remote.read_remote_blocks(network, "server:1", "disk", file, block_ranges))
+    call = remote.request_read(network, "server:1", ReadBlocks("disk", file), encode(block_ranges))
+    assert entries == unpack_buffers(asyncio.run(call))
     assert read_index(ColumnPrediction(names, 0, 101)) == [index]
     with pytest.raises(ReadError, match="unexpected request"):
         read_index(ColumnPrediction(names, 20, 10))
@@ -140,39 +142,6 @@ def test_oversized_read_and_read_by_a_user_are_refused(network, file):
     network.user = "analyst"
     with pytest.raises(AuthenticationError):
         asyncio.run(network.call("server:1", ReadRanges("disk", file), [encode([(0, 4)])], timeout=1))
-
-
-def test_read_waits_until_earlier_content_is_dropped(monkeypatch):
-    monkeypatch.setattr(read_queue, "MAX_BYTES_IN_FLIGHT", read_queue.MIN_RESERVED_BYTES)
-
-    async def run_reads(queue):
-        with pytest.raises(ZeroDivisionError):
-            await queue.run_read(1, lambda: 1 / 0)
-        unsent_view = (await queue.run_read(2, lambda: [b"ab"]))[0][1:]
-        next_read = asyncio.create_task(queue.run_read(1, lambda: [b"c"]))
-        await asyncio.sleep(0.1)
-        assert unsent_view == b"b" and not next_read.done()
-        del unsent_view
-        assert await next_read == [b"c"]
-
-    with contextlib.closing(read_queue.ReadQueue()) as queue:
-        asyncio.run(run_reads(queue))
-
-
-def test_waiting_reads_take_turns_by_job_and_cancelled_ones_hold_nothing(monkeypatch):
-    async def run_reads(queue):
-        jobs = ["scan"] * 5 + ["cancelled", "trial"]
-        tasks = [asyncio.create_task(queue.run_read(1, lambda job=job: order.append(job), job)) for job in jobs]
-        await asyncio.sleep(0)
-        tasks.pop(-2).cancel()
-        await asyncio.gather(*tasks)
-        await queue.run_read(1, lambda: order.append("last"))
-
-    order = []
-    monkeypatch.setattr(read_queue, "THREAD_COUNT", 1)
-    with contextlib.closing(read_queue.ReadQueue()) as queue:
-        asyncio.run(run_reads(queue))
-    assert order == ["scan", "scan", "trial", "scan", "scan", "scan", "last"]
 
 
 def test_scanner_is_replaced_after_a_crash_and_ends_when_idle(file, tmp_path, monkeypatch):
@@ -379,13 +348,3 @@ def test_index_under_a_linked_root_is_stored_where_executors_look_for_it(tmp_pat
     network = DirectNetwork(FileService([root], process_count=1))
     run_scans(network, describe_files(network, ["a.root"]))
     assert IndexStore(str(path.resolve()), "Events", root.index_directory).load().file_index
-
-
-@pytest.mark.parametrize("is_admitted", [False, True])
-def test_large_ranges_are_served_with_and_without_the_page_cache(network, file, tmp_path, monkeypatch, is_admitted):
-    monkeypatch.setattr(service_module, "MIN_DENSE_RANGE_BYTES", 0)
-    monkeypatch.setattr(service_module.PageCacheShare, "admit_read", lambda *_: is_admitted)
-    content, ranges = (tmp_path / "disk/a.root").read_bytes(), [(4000, 5000), (1, 4), (file.size - 5, 5)]
-    assert read_ranges(network, file, ranges) == b"".join(content[offset : offset + size] for offset, size in ranges)
-    with pytest.raises(ReadError, match="exceed its size"):
-        read_ranges(network, file, [(file.size - 5, 6)])

@@ -118,18 +118,6 @@ def generate_payload(sizes):
 
 @with_and_without_tls
 @run_on_event_loop
-async def test_large_response_is_received_into_a_destination_of_its_size(tmp_path, use_tls):
-    async with EchoServer(tmp_path, use_tls) as server:
-        payload = [np.random.default_rng(1).bytes(2_500_001)]
-        for size in 2_500_001, 2_500_002:
-            destination = memoryview(bytearray(size))
-            call = server.peer.call(server.address, Command("echo"), payload, timeout=TIMEOUT, destination=destination)
-            assert (received := (await call).payload) == b"".join(payload)
-            assert (received is destination) == (size == 2_500_001)
-
-
-@with_and_without_tls
-@run_on_event_loop
 async def test_payloads_arrive_intact_writable_and_aligned(tmp_path, use_tls):
     async with EchoServer(tmp_path, use_tls) as server:
         for sizes in ([], [0], [5], [43_690], [43_691], [3, 0, 2_500_001, 7], [999] * 700, [1 << 20], [1]):

@@ -3,12 +3,11 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from livehist.model.job_directives import Assignment
 from livehist.scheduling.chunk_queue import ChunkQueue
 from livehist.scheduling.slots import SlotScheduler
-from livehist.worker.serving_gate import CLOSED_SECONDS, FREE_READ_COUNT, ServingGate
+from livehist.worker.serving_gate import CLOSED_SECONDS, ServingGate
 from tests.unit.scheduling_fakes import build_job
 from tests.unit.storage_fakes import run_with_virtual_clock
 
@@ -28,8 +27,8 @@ def start_run(priority=1000.0, cpu_seconds=0.05, slot_count=1):
     return slots, gate, queue.runs[0]
 
 
-async def start_reads(gate, job_id):
-    tasks = [asyncio.create_task(gate.wait_for_turn(job_id)) for _ in range(READ_COUNT)]
+async def start_reads(gate, job_id, priority=10.0):
+    tasks = [asyncio.create_task(gate.wait_for_turn(job_id, priority)) for _ in range(READ_COUNT)]
     await asyncio.sleep(0.01)
     return tasks
 
@@ -42,7 +41,7 @@ def count_served(tasks):
 async def test_reads_of_other_jobs_wait_until_the_starved_job_has_finished():
     slots, gate, run = start_run()
     assert count_served(await start_reads(gate, JOB.id)) == READ_COUNT
-    assert count_served(tasks := await start_reads(gate, "long")) == FREE_READ_COUNT
+    assert count_served(tasks := await start_reads(gate, "long")) == 0
     slots.remove_run(run)
     gate.update_state(now=1.1)
     await asyncio.sleep(0.01)
@@ -51,10 +50,8 @@ async def test_reads_of_other_jobs_wait_until_the_starved_job_has_finished():
 
 @run_with_virtual_clock
 async def test_equally_short_job_does_not_wait():
-    slots, gate, _ = start_run()
-    (queue := ChunkQueue(replace(JOB, id="short"))).priority = 500.0
-    slots.add_packet(queue, Assignment(PLAN.chunks), now=1.0)
-    assert count_served(await start_reads(gate, "short")) == READ_COUNT
+    _, gate, _ = start_run()
+    assert count_served(await start_reads(gate, "short", priority=500.0)) == READ_COUNT
 
 
 @run_with_virtual_clock

@@ -124,15 +124,18 @@ def check_request_size(ranges: Sequence[ByteRange]) -> int:
     return byte_count
 
 
-def split_ranges(ranges: Sequence[ByteRange]) -> Iterator[list[ByteRange]]:
-    """Yield groups within the limits of one request that hold the bytes of `ranges` in order."""
+def split_ranges(ranges: Sequence[ByteRange], max_bytes: int = 0) -> Iterator[list[ByteRange]]:
+    """Yield groups within the limits of one request that hold the bytes of `ranges` in order.
+
+    With `max_bytes`, each group but the last has that size instead.
+    """
     group: list[ByteRange] = []
-    free_bytes = MAX_REQUEST_BYTES
+    free_bytes = max_bytes = max_bytes or MAX_REQUEST_BYTES
     for offset, size in ranges:
         while size > 0:
             if free_bytes == 0 or len(group) == MAX_RANGE_COUNT:
                 yield group
-                group, free_bytes = [], MAX_REQUEST_BYTES
+                group, free_bytes = [], max_bytes
             part_size = min(size, free_bytes)
             group.append((int(offset), int(part_size)))
             offset, size, free_bytes = offset + part_size, size - part_size, free_bytes - part_size
@@ -142,6 +145,13 @@ def split_ranges(ranges: Sequence[ByteRange]) -> Iterator[list[ByteRange]]:
 def unpack_ranges(extents: bytes) -> list[ByteRange]:
     """Return the (offset, size) that `extents` has as 64-bit integers."""
     return list(struct.iter_unpack("qq", extents))
+
+
+def count_extent_bytes(extents: Buffer) -> int:
+    """Return the total size of the ranges of `unpack_ranges`."""
+    if len(extents) % 16 or min(values := memoryview(extents).cast("q"), default=0) < 0:
+        raise InvalidRequestError(f"{len(extents)} bytes of extents are not pairs of an offset and a size")
+    return sum(values[1::2])
 
 
 def split_content(content: Buffer, sizes: Iterable[int]) -> list[Buffer]:

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from livehist.system.memory import SystemMemory, measure_process_memory
 from livehist.worker.executors.processes import ExecutorProcess
-from livehist.worker.reads.shared_reads import count_mapped_bytes
 
 # Fractions of the node's memory. The rest is for the operating system, the daemon's code and the template.
 EXECUTOR_FRACTION = 5 / 8
@@ -16,8 +15,7 @@ _COPIED_PAGE_BYTES = 32 << 20  # Pages that an executor copies from the template
 
 
 def _measure_daemon_bytes() -> int:
-    private_bytes, shared_bytes = measure_process_memory(os.getpid()) or (0, 0)
-    return private_bytes + max(0, shared_bytes - count_mapped_bytes())
+    return sum(measure_process_memory(os.getpid()) or ())
 
 
 class WorkerMemory:

@@ -27,6 +27,7 @@ class _EarlierRead(NamedTuple):
 @dataclass
 class _JobReads:
     is_small: bool = True
+    has_small_chunks: bool = True
     read_bytes: int = 0
     admitted_bytes: int = 0
     admitted_bytes_by_chunk: Counter[int] = field(default_factory=Counter)
@@ -52,8 +53,8 @@ class CachePolicy:
     def record_reads(self, job_id: str, chunks: list[Chunk], names: frozenset[str], byte_count: int) -> None:
         job = self._get_job(job_id)
         job.read_bytes += byte_count
-        job.is_small &= job.read_bytes <= MAX_READ_BYTES_PER_SLOT * self._slot_count
-        job.is_small &= byte_count <= MAX_SMALL_CHUNK_BYTES * max(len(chunks), 1)
+        job.has_small_chunks &= byte_count <= MAX_SMALL_CHUNK_BYTES * max(len(chunks), 1)
+        job.is_small &= job.has_small_chunks and job.read_bytes <= MAX_READ_BYTES_PER_SLOT * self._slot_count
         for chunk in chunks:
             if (size := max(byte_count // len(chunks), _MIN_CHARGED_BYTES)) <= self._capacity_bytes:
                 self._earlier_reads[compute_marker_key(chunk)] = _EarlierRead(job_id, names, size)
@@ -61,14 +62,18 @@ class CachePolicy:
     def is_small(self, job_id: str) -> bool:
         return self._get_job(job_id).is_small
 
+    def has_small_chunks(self, job_id: str) -> bool:
+        job = self._get_job(job_id)
+        return job.has_small_chunks and job.read_bytes < self._capacity_bytes
+
     def admit_bytes(self, job_id: str, chunk: Chunk, byte_count: int, is_path: bool = False) -> bool:
         """Return whether the job stays small if `byte_count` more bytes of `chunk` are cached at their first read."""
         if (job := self._get_job(job_id)).is_small and byte_count:
             job.admitted_bytes += byte_count
             job.admitted_bytes_by_chunk[chunk.index] += byte_count
-            is_chunk_small = job.admitted_bytes_by_chunk[chunk.index] <= MAX_SMALL_CHUNK_BYTES
+            job.has_small_chunks &= job.admitted_bytes_by_chunk[chunk.index] <= MAX_SMALL_CHUNK_BYTES
             max_bytes = MAX_READ_BYTES_PER_SLOT * self._slot_count if is_path else MAX_ADMITTED_BYTES
-            job.is_small = is_chunk_small and job.admitted_bytes <= max_bytes
+            job.is_small = job.has_small_chunks and job.admitted_bytes <= max_bytes
         return job.is_small
 
     def allows_transcoding(self, job_id: str, is_reused: bool) -> bool:

@@ -1,71 +1,92 @@
 """The two ways in which a daemon reads a replica: through another node's file service, or through a reader process."""
 
 import asyncio
+import socket
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from dataclasses import dataclass
-from typing import TypeVar
-
-import numpy as np
 
 from livehist.errors import ReadError
 from livehist.events.backends.interface import ByteRange
-from livehist.events.index.block_ranges import BlockRange, list_byte_ranges, split_content, split_ranges, unpack_ranges
-from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileIndex, ReadFileRanges
+from livehist.events.index.block_ranges import (
+    BlockRange,
+    count_extent_bytes,
+    list_byte_ranges,
+    split_content,
+    unpack_buffers,
+)
+from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileIndex, ReadFileRanges, ReceiveExtents
 from livehist.file_service.reader_pool import ReaderPool
-from livehist.file_service.remote import fetch_url_index, read_remote_blocks, read_remote_index, read_remote_ranges
+from livehist.file_service.remote import fetch_url_index, request_read
 from livehist.file_service.user_processes import UserSession
-from livehist.model.codec import Buffer, count_bytes
+from livehist.model.catalog_messages import FileRead, ReadBlocks, ReadIndex, ReadRanges, StreamExtents
+from livehist.model.codec import Buffer, encode
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.scheduling.transfer_cost import ReadTimes
-from livehist.tasks import run_in_thread_if_large
-from livehist.transport.interface import Network
+from livehist.transport.handover import Handover
 from livehist.worker.executors.interface import FetchArtifacts
+from livehist.worker.reads.served_roots import ServedRoot, classify_priority
 from livehist.worker.reads.shared_reads import Destination
-
-T = TypeVar("T", Buffer, list[Buffer])
 
 
 @dataclass
 class ServedReplica:
     job_seen_at: float
     file: FileRecord
-    network: Network
+    root: ServedRoot
     address: str
     cached_file: FileRecord  # For the keys of its block ranges in the column cache.
-    call_limit: asyncio.Semaphore  # Shared by all files of the storage root.
     requester: Requester
+    priority: float
     read_times: ReadTimes
+    readers: ReaderPool
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
-        return await self._time_read(read_remote_index, prediction)
+        message = ReadIndex(self.root.name, self.file, prediction, self.requester, self.priority)
+        return unpack_buffers(await self._request_read(message, b""))
 
     async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
-        return await self._time_read(read_remote_blocks, block_ranges)
+        message = ReadBlocks(self.root.name, self.file, self.requester, self.priority)
+        return unpack_buffers(await self._request_read(message, encode(block_ranges)))
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
-        return await self._time_read(read_remote_ranges, ranges)
-
-    async def _time_read(self, read: Callable[..., Awaitable[T]], selection: object, **options: object) -> T:
-        async with self.call_limit:
-            source, started_at = (self.network, self.address, self.file.replicas[0], self.file), time.monotonic()
-            content = await read(*source, selection, self.requester, **options)
-        buffers = content if isinstance(content, list) else [content]
-        self.read_times.record_read(count_bytes(buffers), time.monotonic() - started_at)
-        return content
+        message = ReadRanges(self.root.name, self.file, self.requester, self.priority)
+        return await self._request_read(message, encode(ranges))
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
-        offset = destination.offset
-        for ranges in split_ranges(unpack_ranges(extents)):
-            region = destination.buffer.map_region(offset, size := sum(size for _, size in ranges))
-            content = await self._time_read(read_remote_ranges, ranges, destination=region)
-            if len(content) != size:
-                raise ReadError(f"a read of {self.file.name} returned {len(content)} bytes, expected {size}")
-            if content is not region:
-                await run_in_thread_if_large(size, np.copyto, np.asarray(region), np.frombuffer(content, np.uint8))
-            offset += size
+        async def receive_extents(handover: Handover) -> bytes:
+            if (size := handover.transfer.byte_count) != byte_count:
+                raise ReadError(f"a read of {self.file.name} returned {size} bytes, expected {byte_count}")
+            request = ReceiveExtents(handover.transfer, destination.offset)
+            descriptors = handover.socket.fileno(), destination.buffer.file.fileno()
+            call = asyncio.ensure_future(
+                self.readers.call_reader(request, [handover.buffered], descriptors=descriptors, is_repeatable=False)
+            )
+            try:
+                return bytes((await asyncio.shield(call))[0])
+            except ReadError as error:
+                raise ConnectionError(str(error)) from error
+            finally:
+                if not call.done():  # The executor may reuse the region once this has ended.
+                    with suppress(OSError):
+                        handover.socket.shutdown(socket.SHUT_RDWR)
+                    await asyncio.gather(call, return_exceptions=True)
+
+        byte_count = count_extent_bytes(extents)
+        message = StreamExtents(self.root.name, self.file, self.requester, self.priority)
+        await self._request_read(message, extents, byte_count, receive_externally=receive_extents)
+
+    async def _request_read(self, message: FileRead, payload: Buffer, byte_count: int = 0, **options: object) -> Buffer:
+        async with self.root.call_limits[classify_priority(self.priority)]:
+            started_at = time.monotonic()
+            content = await request_read(self.root.network, self.address, message, payload, **options)
+        byte_count, seconds = byte_count or len(content), time.monotonic() - started_at
+        self.read_times.record_read(byte_count, seconds)
+        self.root.record_read(self.file, byte_count, seconds)
+        return content
 
 
 @dataclass

@@ -5,8 +5,9 @@ import functools
 import itertools
 import logging
 import math
+import operator
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -41,12 +42,12 @@ from livehist.worker.reads.cache_policy import CachePolicy
 from livehist.worker.reads.idle_queue import IdleQueue
 from livehist.worker.reads.prediction import ColumnPredictor
 from livehist.worker.reads.replicas import LocatedReplica, Replica, ServedReplica
+from livehist.worker.reads.served_roots import ServedRoot, classify_priority
 from livehist.worker.reads.shared_reads import ReadIntoBuffer
 
 PREFETCH_DEPTH = 4  # Chunks after the running one.
-MAX_PREFETCHES_PER_SLOT = 6
-# Each concurrent call needs a connection. Without a limit, a slow server spends all its time on TLS handshakes.
-MAX_CALLS_PER_SLOT_AND_ROOT = 2
+MAX_PREFETCHES_PER_SLOT = 6  # Of all URLs, and of each served root and priority class.
+_REMEMBERED_ROOT_COUNT = 1024
 _REMEMBERED_PREFETCH_COUNT = 4096
 _REMEMBERED_TRANSCODING_COUNT = 16_384
 _TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
@@ -76,6 +77,11 @@ def _compute_index_key(replica: Replica) -> str:
     return compute_key(replica.file, None) + (replica.opening.job_id if isinstance(replica, LocatedReplica) else "")
 
 
+def _get_prefetch_group(replica: Replica) -> Hashable:
+    """Reads wait only for those of their group, so neither a slow node nor a long job delays the others."""
+    return (replica.root.name, classify_priority(replica.priority)) if isinstance(replica, ServedReplica) else None
+
+
 async def _read_missing_blocks(
     replica: Replica, block_ranges: list[BlockRange], entry_by_range: _EntryByRange
 ) -> _EntryByRange:
@@ -99,7 +105,11 @@ class ReadService:
         request_index: RequestIndex | None = None,
         hidden_paths: Sequence[str] = (),
         user_processes: UserProcesses | None = None,
+        readers: ReaderPool | None = None,
+        get_priority: Callable[[str], float] = lambda job_id: 1.0,
     ) -> None:
+        self._get_priority = get_priority
+        self._slot_count = slot_count
         self._user_processes = user_processes
         self.read_times = ReadTimes()
         self.predictor = ColumnPredictor()
@@ -110,12 +120,12 @@ class ReadService:
         self._fetch_artifacts = fetch_artifacts
         self._cache = cache or ColumnCache(slot_count)
         self._policy = CachePolicy(self._cache.capacity_bytes, slot_count)
-        self._readers = ReaderPool(slot_count)
+        self._readers = readers or ReaderPool(slot_count)
         # For URLs under no storage root. `run_local` hides nothing, and reads them with its user's credentials.
         self._url_readers = ReaderPool(slot_count, hidden_paths) if hidden_paths else self._readers
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
-        self._max_calls_per_root = MAX_CALLS_PER_SLOT_AND_ROOT * slot_count
-        self._call_limits: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()  # By storage root.
+        self._served_roots = LRUCache[str, ServedRoot](_REMEMBERED_ROOT_COUNT)
+        self._prefetch_groups: dict[_PrefetchKey, Hashable] = {}
         self._prefetches: dict[_PrefetchKey, asyncio.Task[LivehistError | None]] = {}
         self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
         self._attempted_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
@@ -126,7 +136,7 @@ class ReadService:
             _REMEMBERED_PREFETCH_COUNT
         )  # By index key and user.
         self._opened_files: LRUCache[tuple[Requester, str, str], None] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
-        self._index_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._fetch_locks: WeakValueDictionary[Hashable, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
         if self._cache.is_persistent or any(is_url(root.location) for root in self._roots.values()):
@@ -234,6 +244,10 @@ class ReadService:
                 self.idle_queue.add_task(task)
 
     def _is_reused(self, job: Job, chunk: Chunk) -> bool:
+        """A small chunk of a slow node counts as reused at its first read, since a second one would cost more."""
+        root = self._served_roots.get(chunk.file.replicas[0])
+        if root is not None and root.is_slow and self._policy.has_small_chunks(job.id):
+            return True
         names = self.predictor.predict_names(job) if self.predictor.has_names(job) else frozenset()
         return self._policy.is_reused(job.id, chunk, names)
 
@@ -287,12 +301,24 @@ class ReadService:
                 requester,
             )
         assert self._network is not None
-        address = servers[chunk.file.replicas[0]]
-        call_limit = self._call_limits.setdefault(chunk.file.replicas[0], asyncio.Semaphore(self._max_calls_per_root))
-        first_seen_at = self._first_seen_times.setdefault(job.id, time.monotonic())
+        if (name := chunk.file.replicas[0]) not in self._served_roots:
+            self._served_roots[name] = ServedRoot(name, self._network, self._slot_count)
         return ServedReplica(
-            first_seen_at, chunk.file, self._network, address, cached_file, call_limit, requester, self.read_times
+            self._first_seen_times.setdefault(job.id, time.monotonic()),
+            chunk.file,
+            self._served_roots[name],
+            servers[name],
+            cached_file,
+            requester,
+            self._get_priority(job.id) or 1.0,
+            self.read_times,
+            self._readers,
         )
+
+    def _get_fetch_lock(self, replica: Replica, start: int | None = None) -> asyncio.Lock:
+        """Return the lock for the index, or for the blocks of the chunk at `start`, so that they are fetched once."""
+        key = _compute_index_key(replica), start, _get_prefetch_group(replica)
+        return self._fetch_locks.setdefault(key, asyncio.Lock())
 
     def _start_prefetch(
         self, job: Job, chunk: Chunk, location: FileLocation | None, servers: Mapping[str, str]
@@ -304,11 +330,12 @@ class ReadService:
         prediction = self._predict_columns(job, chunk)
         if key in self._prefetched_names and prediction.names <= self._prefetched_names[key]:
             return True
-        if len(self._prefetches) >= self._max_prefetch_count:
+        group = _get_prefetch_group(replica := self._get_replica(job, chunk, location, servers))
+        if operator.countOf(self._prefetch_groups.values(), group) >= self._max_prefetch_count:
             return False
-        replica = self._get_replica(job, chunk, location, servers)
+        self._prefetch_groups[key] = group
         self._prefetches[key] = asyncio.create_task(self._prefetch_blocks(job, chunk, replica, prediction))
-        self._prefetches[key].add_done_callback(lambda _: self._prefetches.pop(key))
+        self._prefetches[key].add_done_callback(lambda _: (self._prefetches.pop(key), self._prefetch_groups.pop(key)))
         return True
 
     def _predict_columns(self, job: Job, chunk: Chunk) -> ColumnPrediction:
@@ -327,7 +354,7 @@ class ReadService:
             block_ranges = [] if byte_count else self._list_uncached_ranges(replica, index, prediction)
             byte_count += sum(block_range.byte_count for block_range in block_ranges)
             if self._is_reused(job, chunk) or self._policy.admit_bytes(job.id, chunk, byte_count):
-                await self._fetch_blocks(replica, block_ranges)
+                await self._fetch_blocks(replica, chunk, block_ranges)
             elif block_ranges:
                 prediction = replace(prediction, names=frozenset())
         except LivehistError as error:
@@ -347,12 +374,13 @@ class ReadService:
         A served file is checked once after the job has arrived, so a user's waiting jobs share one check.
         """
         check_key = (key := _compute_index_key(replica)), replica.requester.user
-        async with self._index_locks.setdefault(key, asyncio.Lock()):
+        async with self._get_fetch_lock(replica):
             started_at = time.monotonic()
             if (index := await self._load_cached_index(replica)) is not None:
                 if (
                     isinstance(replica, ServedReplica)
                     and self._check_times.get(check_key, -math.inf) < replica.job_seen_at
+                    and not await replica.root.is_unchanged(replica.address, replica.file, replica.job_seen_at)
                 ):
                     await replica.read_ranges([])  # Raises if the file is changed, deleted or no longer readable.
                     self._check_times[check_key] = started_at
@@ -386,7 +414,7 @@ class ReadService:
             if is_path and missing_ranges:
                 self._cache.save_entries({compute_marker_key(chunk): b""})
         elif is_admitted:
-            entry_by_range |= await self._fetch_blocks(replica, missing_ranges)
+            entry_by_range |= await self._fetch_blocks(replica, chunk, missing_ranges)
         return [entry_by_range.get(block_range, b"") for block_range in request.block_ranges]
 
     async def _transcode_blocks(
@@ -425,9 +453,12 @@ class ReadService:
             return await asyncio.to_thread(load)
         return load()
 
-    async def _fetch_blocks(self, replica: Replica, block_ranges: list[BlockRange]) -> dict[BlockRange, Buffer]:
-        return (
-            self._cache.save_ranges(replica.cached_file, block_ranges, await replica.read_blocks(block_ranges))
-            if block_ranges
-            else {}
-        )
+    async def _fetch_blocks(self, replica: Replica, chunk: Chunk, block_ranges: list[BlockRange]) -> _EntryByRange:
+        """Read and cache `block_ranges`, except those that another job is already fetching."""
+        if not block_ranges:
+            return {}
+        has_waited = (lock := self._get_fetch_lock(replica, chunk.start)).locked()
+        async with lock:
+            cached = await self._load_cached_blocks(replica, block_ranges) if has_waited else {}
+            fetched = await _read_missing_blocks(replica, block_ranges, cached)
+            return cached | self._cache.save_ranges(replica.cached_file, list(fetched), list(fetched.values()))

@@ -1,9 +1,7 @@
-"""The daemon's side of `executor.read_buffer`. It relays requests, and touches only the bytes of other nodes."""
+"""The daemon's side of `executor.read_buffer`. It relays requests, and touches none of their bytes."""
 
 import asyncio
-import mmap
 import socket
-import weakref
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
@@ -34,27 +32,6 @@ class SharedBuffer:
 
     def __init__(self) -> None:
         self.file = create_sealed_memory_file("livehist-reads", BUFFER_BYTES)
-        self.mapped_bytes = 0
-        self._mapping: mmap.mmap | None = None
-        _buffers.add(self)
-
-    def map_region(self, offset: int, size: int) -> memoryview:
-        if offset + size > BUFFER_BYTES:
-            raise ReadError(f"{size} bytes at buffer_offset {offset} exceed the executor's buffer")
-        try:
-            self._mapping = self._mapping or mmap.mmap(self.file.fileno(), BUFFER_BYTES)
-        except OSError as error:
-            raise ReadError(f"cannot map the executor's buffer: {error.strerror}") from error
-        self.mapped_bytes = max(self.mapped_bytes, offset + size)
-        return memoryview(self._mapping)[offset : offset + size]
-
-
-_buffers = weakref.WeakSet[SharedBuffer]()
-
-
-def count_mapped_bytes() -> int:
-    """Return how much of this process's resident memory belongs to executors, at most."""
-    return sum(buffer.mapped_bytes for buffer in _buffers)
 
 
 class Destination(NamedTuple):
