@@ -1,12 +1,13 @@
 """Reader processes, which read paths, URLs and other nodes' files, serve files and transcode for their daemon.
 
-They run no user code, and have the node's storage credentials unless they are confined. Each call has a socket and a
-thread of its own.
+They run no user code, and have the node's storage credentials unless they are confined. Each concurrent call has a
+channel and a thread of its own, which later calls reuse.
 """
 
 import functools
 import gc
 import json
+import mmap
 import os
 import select
 import signal
@@ -42,6 +43,8 @@ from livehist.transport.handover import RECORD_BYTES, Transfer, receive_records,
 
 MAX_OPEN_FILE_COUNT = 16
 MAX_OPEN_SECONDS = 30.0
+MAX_MAPPING_COUNT = 8
+MAPPING_SECONDS = 1.0  # After its last use. It keeps the memory of a closed buffer.
 COLLECTION_THRESHOLD = 100_000  # A read has several objects per range, and none of them is in a cycle.
 CONFINEMENT_VARIABLE = "LIVEHIST_READER_CONFINEMENT"  # A `Confinement`, in JSON.
 
@@ -102,10 +105,11 @@ class TranscodeBlocks(Struct, frozen=True, array_like=True, tag=True):
 
 _REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | CopyFileRanges | ReceiveExtents | SendExtents | TranscodeBlocks
 _sources: TTLCache[OpenFile, FileSource] = TTLCache(MAX_OPEN_FILE_COUNT, MAX_OPEN_SECONDS)
-_sources_condition = threading.Condition()
+_mappings: TTLCache[int, memoryview] = TTLCache(MAX_MAPPING_COUNT, MAPPING_SECONDS)  # Of buffers, by inode.
+_cache_condition = threading.Condition()
 
 
-@cached(_sources, key=lambda opening, _: opening, condition=_sources_condition)
+@cached(_sources, key=lambda opening, _: opening, condition=_cache_condition)
 def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
     """The file closes once it has left the cache and no call uses it."""
     location, stored_index = opening.location, memoryview(b"")
@@ -119,24 +123,30 @@ def _open_file(opening: OpenFile, channel: BlockingChannel) -> FileSource:
     return source
 
 
-def _create_writer(buffer_descriptor: int, offset: int) -> Callable[..., None]:
-    """Return a function that appends its arguments to an executor's buffer, from `offset` on."""
+@cached(_mappings, key=lambda descriptor: os.fstat(descriptor).st_ino, condition=_cache_condition)
+def _map_buffer(descriptor: int) -> memoryview:
+    """A mapping that is kept takes half of the time of `pwrite`, and a new one more."""
+    return memoryview(mmap.mmap(descriptor, 0))
 
-    def append_buffers(*buffers: Buffer) -> None:
-        nonlocal offset
-        try:
-            offset = write_buffers(buffer_descriptor, buffers, offset)
-        except OSError as error:
-            raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
 
-    return append_buffers
+def _receive_extents(request: ReceiveExtents, buffered: Buffer, descriptor: int, buffer_descriptor: int) -> bytes:
+    mapping, offset, byte_count = _map_buffer(buffer_descriptor), request.buffer_offset, request.transfer.byte_count
+    with _cache_condition:  # This restarts its expiry.
+        _mappings[os.fstat(buffer_descriptor).st_ino] = mapping
+    if offset + byte_count > len(mapping):
+        raise ReadError(f"{byte_count} bytes at buffer_offset {offset} exceed the executor's buffer")
+    return receive_records(descriptor, request.transfer, buffered, mapping[offset : offset + byte_count])
 
 
 def _copy_ranges(source: FileSource, request: CopyFileRanges, buffer_descriptor: int) -> None:
     """An attempt that has timed out may still receive bytes, so only those that a read has returned are copied."""
-    append_buffers = _create_writer(buffer_descriptor, request.buffer_offset)
+    offset = request.buffer_offset
     for ranges in split_ranges(unpack_ranges(request.extents)):
-        append_buffers(*source.read_ranges(ranges))
+        buffers = source.read_ranges(ranges)
+        try:
+            offset = write_buffers(buffer_descriptor, buffers, offset)
+        except OSError as error:
+            raise ReadError(f"cannot write to the executor's buffer: {error.strerror}") from error
 
 
 def _send_extents(request: SendExtents, channel: BlockingChannel, descriptor: int) -> list[Buffer]:
@@ -162,8 +172,7 @@ def _execute_request(channel: BlockingChannel, descriptors: list[int]) -> list[B
         if isinstance(request, SendExtents):
             return _send_extents(request, channel, *descriptors)
         if isinstance(request, ReceiveExtents):
-            append_buffers = _create_writer(descriptors[1], request.buffer_offset)
-            return [receive_records(descriptors[0], request.transfer, payload, append_buffers)]
+            return [_receive_extents(request, payload, *descriptors)]
     except OSError as error:
         raise ReadError(f"the transfer failed: {error}") from error
     source = _open_file(request.opening, channel)
@@ -173,31 +182,36 @@ def _execute_request(channel: BlockingChannel, descriptors: list[int]) -> list[B
     if isinstance(request, ReadFileRanges):
         return [b"".join(source.read_ranges(request.ranges))]
     if (index := source.read_index()) is None and request.opening.location.index_directory:
-        with _sources_condition:  # The next call loads the index if it has been stored by then.
+        with _cache_condition:  # The next call loads the index if it has been stored by then.
             _sources.pop(request.opening, None)
     return [index or b""]
 
 
-def _serve_call(channel_descriptor: int, *descriptors: int) -> None:
+def _serve_channel(channel_descriptor: int) -> None:
+    """A call begins with one byte, which carries its descriptors."""
     channel = BlockingChannel(channel_descriptor)
     with channel.socket, suppress(ConnectionError):
-        try:
-            buffers = _execute_request(channel, list(descriptors))
-            channel.send(ReadReply(sizes=tuple(map(len, buffers))), buffers)
-        except LivehistError as error:
-            channel.send(ReadReply(str(error)))
-        finally:
-            for descriptor in descriptors:
-                os.close(descriptor)
+        while (header := socket.recv_fds(channel.socket, 1, 2))[0]:
+            try:
+                buffers = _execute_request(channel, header[1])
+                reply = ReadReply(sizes=tuple(map(len, buffers)))
+            except LivehistError as error:
+                buffers, reply = [], ReadReply(str(error))
+            finally:
+                for descriptor in header[1]:
+                    os.close(descriptor)
+            channel.send(reply, buffers)
+            del buffers
 
 
 def serve_daemon(connection: socket.socket) -> None:
     while True:
-        if not select.select([connection], [], [], MAX_OPEN_SECONDS)[0]:
-            with _sources_condition:
+        if not select.select([connection], [], [], MAPPING_SECONDS)[0]:
+            with _cache_condition:
                 _sources.expire()
-        elif descriptors := socket.recv_fds(connection, 1, 3)[1]:
-            threading.Thread(target=_serve_call, args=descriptors).start()
+                _mappings.expire()
+        elif descriptors := socket.recv_fds(connection, 1, 1)[1]:
+            threading.Thread(target=_serve_channel, args=descriptors, daemon=True).start()
         else:
             return
 

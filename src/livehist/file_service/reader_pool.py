@@ -5,9 +5,9 @@ import json
 import os
 import socket
 import sys
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import closing, suppress
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
 
 from livehist.analysis_state.environment import build_template_environment
 from livehist.errors import ReadError
@@ -18,6 +18,8 @@ from livehist.file_service.fork_client import ForkClient, Forker
 from livehist.model.codec import Buffer
 from livehist.system.anonymous_access import build_confinement, get_connection_variables
 from livehist.system.channel import AsyncChannel
+
+MAX_IDLE_CHANNEL_COUNT = 4  # Per reader.
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
@@ -33,8 +35,11 @@ def _build_environment(hidden_paths: Sequence[str]) -> dict[str, str]:
 class _Reader:
     connection: socket.socket | None = None  # Closing it kills the process.
     call_count: int = 0
+    idle_channels: list[AsyncChannel] = field(default_factory=list)
 
     def close(self) -> None:
+        while self.idle_channels:
+            self.idle_channels.pop().close()
         if self.connection is not None:
             self.connection.close()
             self.connection = None
@@ -62,16 +67,16 @@ class ReaderPool:
         request: object,
         payload: Sequence[Buffer] = (),
         *,
-        file_name: str | None = None,
+        affinity: Hashable = None,
         fetch_index: FetchIndex | None = None,
         descriptors: Sequence[int] = (),
         is_repeatable: bool = True,
     ) -> list[Buffer]:
-        """Call the reader that keeps `file_name` open, or else the least busy one. A reader that dies is replaced."""
-        if file_name is None:
+        """Call the reader that keeps the file or buffer `affinity` open, or else the least busy one."""
+        if affinity is None:
             reader = min(self._readers, key=lambda reader: reader.call_count)
         else:
-            reader = self._readers[hash(file_name) % len(self._readers)]
+            reader = self._readers[hash(affinity) % len(self._readers)]
         reader.call_count += 1
         try:
             if is_repeatable:
@@ -95,24 +100,46 @@ class ReaderPool:
         fetch_index: FetchIndex | None,
         descriptors: Sequence[int],
     ) -> list[Buffer]:
-        with closing(AsyncChannel()) as channel:
-            with channel.peer_socket as peer:
-                self._send_descriptors(reader, [peer.fileno(), *descriptors])
+        channel = self._acquire_channel(reader)
+        try:
+            socket.send_fds(channel.socket, [b"\0"], descriptors)
             await channel.send(request, payload)
             reply, size = await channel.receive(ReadReply, sys.maxsize)
             if reply.needs_index and fetch_index is not None:
                 await channel.send(ReadReply(), [await fetch_index()])
                 reply, size = await channel.receive(ReadReply, sys.maxsize)
-            if reply.error is not None:
-                raise ReadError(reply.error)
-            return split_content(await channel.receive_bytes(size), reply.sizes)
+            content = await channel.receive_bytes(size)
+        except BaseException:
+            channel.close()
+            raise
+        if reply.needs_index or reader.connection is None or len(reader.idle_channels) >= MAX_IDLE_CHANNEL_COUNT:
+            channel.close()
+        else:
+            reader.idle_channels.append(channel)
+        if reply.error is not None:
+            raise ReadError(reply.error)
+        return split_content(content, reply.sizes)
 
-    def _send_descriptors(self, reader: _Reader, descriptors: list[int]) -> None:
+    def _acquire_channel(self, reader: _Reader) -> AsyncChannel:
+        """A reader that has died is replaced."""
+        while reader.idle_channels:
+            if (channel := reader.idle_channels.pop()).is_idle():
+                return channel
+            channel.close()
+        with (channel := AsyncChannel()).peer_socket as peer:
+            try:
+                self._send_descriptor(reader, peer.fileno())
+            except OSError:
+                channel.close()
+                raise
+        return channel
+
+    def _send_descriptor(self, reader: _Reader, descriptor: int) -> None:
         if reader.connection is not None:
             with suppress(OSError):  # The reader has died, or is stopped.
-                socket.send_fds(reader.connection, [b"\0"], descriptors)
+                socket.send_fds(reader.connection, [b"\0"], [descriptor])
                 return
         reader.close()
         reader.connection, _ = self.fork_client.fork_child()
         reader.connection.setblocking(False)
-        socket.send_fds(reader.connection, [b"\0"], descriptors)
+        socket.send_fds(reader.connection, [b"\0"], [descriptor])

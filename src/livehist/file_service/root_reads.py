@@ -125,7 +125,7 @@ class RootReads:
                 with self._watch_file(name):
                     errors = await readers.call_reader(
                         request,
-                        file_name=name if is_url(root.location) else None,
+                        affinity=name if is_url(root.location) else None,
                         descriptors=[handover.socket.fileno()],
                         is_repeatable=False,
                     )

@@ -31,7 +31,7 @@ async def serve_user_read(
 
     async def read_ranges(ranges: list[tuple[int, int]]) -> list[Buffer]:
         check_request_size(ranges)
-        return await session.call_reader(ReadFileRanges(opening, ranges), file_name=file.name)
+        return await session.call_reader(ReadFileRanges(opening, ranges), affinity=file.name)
 
     if isinstance(message, ReadRanges):
         return await read_ranges(decode(payload, list[tuple[int, int]]))
@@ -39,7 +39,7 @@ async def serve_user_read(
         block_ranges = decode(payload, list[BlockRange])
         (content,) = await read_ranges(list_byte_ranges(block_ranges))
         return pack_buffers(split_content(content, (item.byte_count for item in block_ranges)))
-    if not (buffers := await session.call_reader(ReadFileIndex(opening), file_name=file.name))[0]:
+    if not (buffers := await session.call_reader(ReadFileIndex(opening), affinity=file.name))[0]:
         await index_requests.request_index(root, file, session)
-        buffers = await session.call_reader(ReadFileIndex(opening), file_name=file.name)
+        buffers = await session.call_reader(ReadFileIndex(opening), affinity=file.name)
     return pack_buffers(buffers)

@@ -17,7 +17,7 @@ from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer
 from livehist.transport.bulk import TAG_BYTES, BulkSocket, decrypt_record, encrypt_record
 
-RECORD_BYTES = 512 << 10  # A record stays in the CPU's cache from its read to its send.
+RECORD_BYTES = 1 << 20  # A record stays in the CPU's cache from its read to its send.
 _RECORD_MARKER, _ABORT_MARKER = 0, 1
 
 
@@ -30,9 +30,6 @@ class Transfer(Struct, frozen=True, array_like=True):
 
     def list_record_sizes(self) -> list[int]:
         return [min(RECORD_BYTES, self.byte_count - start) for start in range(0, self.byte_count, RECORD_BYTES)]
-
-    def count_encoded_bytes(self, record_size: int) -> int:
-        return 1 + record_size + (TAG_BYTES if self.key else 0)
 
 
 class Handover(NamedTuple):
@@ -76,7 +73,7 @@ def send_records(descriptor: int, transfer: Transfer, records: Iterator[Buffer])
             except Exception:
                 bulk_socket.send_all(memoryview(bytes([_ABORT_MARKER])))
                 raise
-            encoded = scratch[: transfer.count_encoded_bytes(size)]
+            encoded = scratch[: 1 + size + (TAG_BYTES if cipher else 0)]
             if cipher:
                 encrypt_record(cipher, index, record, encoded[1:])
             else:
@@ -84,15 +81,12 @@ def send_records(descriptor: int, transfer: Transfer, records: Iterator[Buffer])
             bulk_socket.send_all(encoded)
 
 
-def receive_records(
-    descriptor: int, transfer: Transfer, buffered: Buffer, write_record: Callable[[memoryview], None]
-) -> bytes:
-    """Pass each authenticated record to `write_record`.
+def receive_records(descriptor: int, transfer: Transfer, buffered: Buffer, destination: memoryview) -> bytes:
+    """Fill `destination`, which has unauthenticated bytes if this raises.
 
     Return one byte, which is 1 if the sender has aborted, and then the bytes of `buffered` that follow the payload.
     """
-    cipher, scratch = transfer.key and AESGCM(transfer.key), np.empty(1 + RECORD_BYTES + TAG_BYTES, np.uint8).data
-    plaintext = np.empty(RECORD_BYTES, np.uint8).data if cipher else scratch
+    cipher, scratch = transfer.key and AESGCM(transfer.key), np.empty(RECORD_BYTES + TAG_BYTES, np.uint8).data
     with _open_socket(descriptor, remainder := bytearray(buffered), transfer.timeout) as bulk_socket:
         for index, size in enumerate(transfer.list_record_sizes()):
             bulk_socket.receive_all(scratch[:1])
@@ -100,8 +94,8 @@ def receive_records(
                 return b"\1" + remainder
             if scratch[0] != _RECORD_MARKER:
                 raise ProtocolError(f"payload record {index} has the invalid marker {scratch[0]}")
-            bulk_socket.receive_all(encoded := scratch[: transfer.count_encoded_bytes(size) - 1])
+            record, destination = destination[:size], destination[size:]
+            bulk_socket.receive_all(scratch[: size + TAG_BYTES] if cipher else record)
             if cipher:
-                decrypt_record(cipher, index, encoded, plaintext[:size])
-            write_record(plaintext[:size])
+                decrypt_record(cipher, index, scratch[: size + TAG_BYTES], record)
     return b"\0" + remainder

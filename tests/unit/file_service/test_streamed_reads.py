@@ -33,7 +33,7 @@ from livehist.worker.reads.shared_reads import Destination, SharedBuffer
 
 @pytest.fixture
 def sample(tmp_path):
-    write_file(path := tmp_path / "disk/a.root", seed=1, file_index=0, event_count=20_000)
+    write_file(path := tmp_path / "disk/a.root", seed=1, file_index=0, event_count=30_000)
     root = StorageRoot("disk", str(path.parent), str(tmp_path / "index"))
     file = replace(describe_file(str(path), path.name, "Events", root.index_directory), replicas=("disk",))
     assert file.size > 2 * RECORD_BYTES

@@ -63,7 +63,13 @@ class ServedReplica:
             request = ReceiveExtents(handover.transfer, destination.offset)
             descriptors = handover.socket.fileno(), destination.buffer.file.fileno()
             call = asyncio.ensure_future(
-                self.readers.call_reader(request, [handover.buffered], descriptors=descriptors, is_repeatable=False)
+                self.readers.call_reader(
+                    request,
+                    [handover.buffered],
+                    affinity=destination.buffer.number,
+                    descriptors=descriptors,
+                    is_repeatable=False,
+                )
             )
             try:
                 return bytes((await asyncio.shield(call))[0])
@@ -128,7 +134,7 @@ class LocatedReplica:
     async def _call_reader(self, request: object, *descriptors: int) -> list[Buffer]:
         return await self.readers.call_reader(
             request,
-            file_name=self.file.name,
+            affinity=self.file.name,
             fetch_index=lambda: fetch_url_index(self.fetch_artifacts, self.file),
             descriptors=descriptors,
         )

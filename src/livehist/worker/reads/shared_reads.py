@@ -1,6 +1,7 @@
 """The daemon's side of `executor.read_buffer`. It relays requests, and touches none of their bytes."""
 
 import asyncio
+import itertools
 import socket
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -26,12 +27,15 @@ MAX_LARGE_READ_COUNT, MAX_SMALL_READ_COUNT = 4, 16
 SMALL_READ_BYTES = 2 << 20
 ABANDONMENT_TIMEOUT = 0.1  # A new buffer costs more than that in page faults.
 
+_buffer_numbers = itertools.count()
+
 
 class SharedBuffer:
     """It closes with its last reference, so a running read never has a descriptor of another file."""
 
     def __init__(self) -> None:
         self.file = create_sealed_memory_file("livehist-reads", BUFFER_BYTES)
+        self.number = next(_buffer_numbers)
 
 
 class Destination(NamedTuple):
