@@ -1,12 +1,11 @@
 """Byte sources: files whose identity has been checked. This module imports neither uproot nor awkward."""
 
 import functools
-import itertools
 import math
 import os
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Protocol, TypeGuard
 
 import numpy as np
@@ -32,7 +31,7 @@ from livehist.events.identity import (
     is_content_revision,
     list_sampled_ranges,
 )
-from livehist.events.index.block_ranges import BlockRange, BlockRequest, list_byte_ranges
+from livehist.events.index.block_ranges import BlockRange, BlockRequest, list_byte_ranges, split_content
 from livehist.events.index.file_index import FILE_ADDRESS_SPAN, FileIndex
 from livehist.events.index.store import IndexStore, StoredIndex, decode_record, encode_record
 from livehist.model.catalog_messages import ScanDepth
@@ -399,10 +398,16 @@ class FileSource:
     def read_index(self) -> Buffer | None:
         return self.identity.index if self.identity.file_index else None
 
+    def read_concatenation(self, ranges: Sequence[ByteRange]) -> Buffer:
+        if isinstance(self.handle, LocalFile):
+            with suppress(ReadError):  # `read_ranges` reopens the file, or names the fault.
+                return self.handle.read_concatenation(ranges)
+        return b"".join(self.read_ranges(ranges))
+
     def read_blocks(self, block_ranges: Sequence[BlockRange]) -> list[Buffer]:
         """Return the concatenated blocks of each block range."""
-        blocks = iter(self.read_ranges(list_byte_ranges(block_ranges)))
-        return [b"".join(itertools.islice(blocks, len(block_range.sizes))) for block_range in block_ranges]
+        content = self.read_concatenation(list_byte_ranges(block_ranges))
+        return split_content(content, (block_range.byte_count for block_range in block_ranges))
 
     def write_index(self, index: FileIndex) -> FileIndex:
         """Store and return `index`; with checksums if the file has been hashed."""

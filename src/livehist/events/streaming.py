@@ -21,11 +21,13 @@ def _get_page_cache_share(job_id: str) -> PageCacheShare:
     return PageCacheShare()
 
 
-def _read_ranges(source: FileSource, ranges: list[ByteRange], is_direct: bool = False) -> list[Buffer]:
-    if isinstance(handle := source.handle, LocalFile):
-        with contextlib.suppress(ReadError):  # `source` reopens the file, or names the fault.
-            return handle.read_directly(ranges) if is_direct else [handle.read_concatenation(ranges)]
-    return source.read_ranges(ranges)
+def _read_ranges(source: FileSource, ranges: list[ByteRange], is_direct: bool) -> list[Buffer]:
+    if not isinstance(source.handle, LocalFile):
+        return source.read_ranges(ranges)
+    with contextlib.suppress(ReadError):  # `source` reopens the file, or names the fault.
+        if is_direct:
+            return source.handle.read_directly(ranges)
+    return [source.read_concatenation(ranges)]
 
 
 def _resize_buffers(buffers: Iterable[Buffer], size: int) -> Iterator[Buffer]:

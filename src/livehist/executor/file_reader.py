@@ -180,7 +180,7 @@ def _execute_request(channel: BlockingChannel, descriptors: list[int]) -> list[B
         _copy_ranges(source, request, *descriptors)
         return []
     if isinstance(request, ReadFileRanges):
-        return [b"".join(source.read_ranges(request.ranges))]
+        return [source.read_concatenation(request.ranges)]
     if (index := source.read_index()) is None and request.opening.location.index_directory:
         with _cache_condition:  # The next call loads the index if it has been stored by then.
             _sources.pop(request.opening, None)

@@ -79,7 +79,7 @@ class RootReads:
             serve = functools.partial(self._serve_user_read, message, payload)
         elif isinstance(message, ReadRanges):
             check_request_size(ranges := decode(payload, list[tuple[int, int]]))
-            serve = functools.partial(self._read_file, message.file, lambda source: source.read_ranges(ranges))
+            serve = functools.partial(self._read_file, message.file, lambda source: [source.read_concatenation(ranges)])
         elif isinstance(message, ReadBlocks):
             check_request_size(list_byte_ranges(block_ranges := decode(payload, list[BlockRange])))
             serve = functools.partial(

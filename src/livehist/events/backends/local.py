@@ -74,12 +74,18 @@ class LocalFile:
         try:
             descriptor = self._file.fileno()
             buffers: list[Buffer] = [os.pread(descriptor, size, offset) for offset, size in ranges]
-            stamp = _encode_stamp(os.fstat(descriptor))
         except (OSError, ValueError) as error:
             raise ReadError(f"cannot read {self._path}: {error}") from error
-        if stamp != self.stamp or sum(map(len, buffers)) != sum(size for _, size in ranges):
-            raise StaleHandleError(f"{self._path} changed while it was being read")
+        self._check_read(descriptor, sum(map(len, buffers)) == sum(size for _, size in ranges))
         return buffers
+
+    def _check_read(self, descriptor: int, is_complete: bool = True) -> None:
+        try:
+            stamp = _encode_stamp(os.fstat(descriptor))
+        except OSError as error:
+            raise ReadError(f"cannot read {self._path}: {error}") from error
+        if stamp != self.stamp or not is_complete:
+            raise StaleHandleError(f"{self._path} changed while it was being read")
 
     @contextlib.contextmanager
     def open_descriptor(self, is_direct: bool) -> Iterator[int]:
@@ -91,22 +97,22 @@ class LocalFile:
                 descriptor = os.dup(self._file.fileno())
             try:
                 yield descriptor
-                stamp = _encode_stamp(os.fstat(descriptor))
+                self._check_read(descriptor)
             finally:
                 os.close(descriptor)
         except (OSError, ValueError) as error:
             raise ReadError(f"cannot read {self._path}: {error}") from error
-        if stamp != self.stamp:
-            raise StaleHandleError(f"{self._path} changed while it was being read")
 
     def read_concatenation(self, ranges: Sequence[ByteRange]) -> Buffer:
         """Like `read_ranges`, into one buffer."""
-        buffer, position = np.empty(sum(size for _, size in ranges), np.uint8).data, 0
-        with self.open_descriptor(is_direct=False) as descriptor:
+        try:
+            descriptor, position = self._file.fileno(), 0
+            buffer = np.empty(sum([size for _, size in ranges]), np.uint8).data
             for offset, size in ranges:
                 position += os.preadv(descriptor, [buffer[position : position + size]], offset)
-        if position != len(buffer):
-            raise StaleHandleError(f"{self._path} changed while it was being read")
+        except (OSError, ValueError, OverflowError) as error:
+            raise ReadError(f"cannot read {self._path}: {error}") from error
+        self._check_read(descriptor, position == len(buffer))
         return buffer
 
     def read_directly(self, ranges: Sequence[ByteRange]) -> list[Buffer]:
