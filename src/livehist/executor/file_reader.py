@@ -191,6 +191,7 @@ def _serve_channel(channel_descriptor: int) -> None:
     """A call begins with one byte, which carries its descriptors."""
     channel = BlockingChannel(channel_descriptor)
     with channel.socket, suppress(ConnectionError):
+        channel.socket.sendall(b"\0")
         while (header := socket.recv_fds(channel.socket, 1, 2))[0]:
             try:
                 buffers = _execute_request(channel, header[1])

@@ -31,6 +31,19 @@ def _build_environment(hidden_paths: Sequence[str]) -> dict[str, str]:
     return build_template_environment() | get_connection_variables() | confinement
 
 
+async def _open_channel(connection: socket.socket) -> AsyncChannel:
+    """Wait for the reader's first byte, since a call that cannot be repeated must not go to one that has just died."""
+    channel = AsyncChannel()
+    try:
+        with channel.peer_socket as peer:
+            socket.send_fds(connection, [b"\0"], [peer.fileno()])
+        await channel.receive_bytes(1)
+    except BaseException:
+        channel.close()
+        raise
+    return channel
+
+
 @dataclass
 class _Reader:
     connection: socket.socket | None = None  # Closing it kills the process.
@@ -100,7 +113,7 @@ class ReaderPool:
         fetch_index: FetchIndex | None,
         descriptors: Sequence[int],
     ) -> list[Buffer]:
-        channel = self._acquire_channel(reader)
+        channel = await self._acquire_channel(reader)
         try:
             socket.send_fds(channel.socket, [b"\0"], descriptors)
             await channel.send(request, payload)
@@ -120,26 +133,17 @@ class ReaderPool:
             raise ReadError(reply.error)
         return split_content(content, reply.sizes)
 
-    def _acquire_channel(self, reader: _Reader) -> AsyncChannel:
+    async def _acquire_channel(self, reader: _Reader) -> AsyncChannel:
         """A reader that has died is replaced."""
         while reader.idle_channels:
             if (channel := reader.idle_channels.pop()).is_idle():
                 return channel
             channel.close()
-        with (channel := AsyncChannel()).peer_socket as peer:
-            try:
-                self._send_descriptor(reader, peer.fileno())
-            except OSError:
-                channel.close()
-                raise
-        return channel
-
-    def _send_descriptor(self, reader: _Reader, descriptor: int) -> None:
-        if reader.connection is not None:
+        if (connection := reader.connection) is not None:
             with suppress(OSError):  # The reader has died, or is stopped.
-                socket.send_fds(reader.connection, [b"\0"], [descriptor])
-                return
-        reader.close()
-        reader.connection, _ = self.fork_client.fork_child()
-        reader.connection.setblocking(False)
-        socket.send_fds(reader.connection, [b"\0"], [descriptor])
+                return await _open_channel(connection)
+        if reader.connection is None or reader.connection is connection:
+            reader.close()
+            reader.connection, _ = self.fork_client.fork_child()
+            reader.connection.setblocking(False)
+        return await _open_channel(reader.connection)

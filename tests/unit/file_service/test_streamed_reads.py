@@ -118,8 +118,10 @@ def test_killed_reader_fails_its_transfer_and_is_replaced(sample, is_sender):
             servers = set(psutil.Process().children()) - other_children
             (reader,) = next(item for item in servers if (item.pid != receiving_server) == is_sender).children()
             reader.suspend()
+            while reader.status() != psutil.STATUS_STOPPED:
+                await asyncio.sleep(0.01)
             read = asyncio.create_task(copy_ranges(replica, [(0, sample.file.size)]))
-            while not replica.readers._readers[0].call_count:
+            while not (replica.readers._readers[0].call_count or read.done()):
                 await asyncio.sleep(0.01)
             reader.kill()
             with pytest.raises(ReadError, match=r"cannot read a\.root"):
