@@ -285,7 +285,8 @@ class MasterMachine(Parent[ClusterJob]):
             job.estimator.add_sample(site.name, site.slot_count, events, self.read_seconds_per_byte)
             if is_first:  # It may only have seemed short.
                 job.priority = min(job.priority, self._priorities.compute_priority(job))
-            job.costs.update_costs(job.spec.id, job.estimator)
+            # The last chunks are those that have proved costly.
+            job.costs.update_costs(job.spec.id, job.estimator, is_first or job.usage.chunk_count < job.unfinished_count)
         elif events.failures and not job.estimator.estimate.is_measured:
             job.costs.record_failure(job.spec.id, events.usage, job.table.mean_weight)
         attempt_seconds = events.usage.slot_seconds / max(1, events.usage.chunk_count)

@@ -238,7 +238,8 @@ class ChunkQueue:
         reference, events.weight = self.estimator.reference, compute_weight(chunks)
         expected_seconds = events.weight * reference.seconds_per_weight
         cpu_seconds, wait_seconds = usage.cpu_seconds - usage.startup_seconds, usage.read_seconds - usage.cpu_seconds
-        if reference.is_measured and is_slow(cpu_seconds, expected_seconds):
+        # The call of a chunk that has just been divided may have taken that time.
+        if reference.is_measured and is_slow(cpu_seconds, expected_seconds) and not events.cost_factors:
             last = max(chunks, key=lambda chunk: chunk.rank)  # A late run is truncated after the chunk that delays it.
             excess_weight = (cpu_seconds - expected_seconds) / reference.seconds_per_weight
             events.cost_factors = {last.file.name: 1 + excess_weight / compute_weight([last])}

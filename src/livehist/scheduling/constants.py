@@ -58,4 +58,4 @@ BALANCINGS_PER_FINISH_TIME = 16
 REPLICA_TOLERANCE = 0.03  # A granted chunk moves only if that lowers its worker's finish time by this fraction.
 MIN_TRANSFER_RATIO = 0.05  # Of a chunk's processing time. A local replica is preferred even if transfers are free.
 SPEED_HISTORY_RUNS = 12  # Per slot.
-SPEED_PRIOR_CHUNKS = 1.5  # A worker's estimate begins with this many chunks at its site's rate.
+SPEED_PRIOR_CHUNKS = 1.5  # An estimate begins with this many chunks per slot at the prior rate.

@@ -48,10 +48,10 @@ class AnalysisCosts:
         names = (chunk.file.name for chunk in chunks) if self.cost_factors else ()
         return {name: self.cost_factors[name] for name in names if name in self.cost_factors}
 
-    def update_costs(self, job_id: str, estimator: Estimator) -> None:
-        self._add_estimate(
-            job_id, replace(estimator.estimate, is_measured=False, partial_bytes=estimator.partial_bytes)
-        )
+    def update_costs(self, job_id: str, estimator: Estimator, is_typical: bool = True) -> None:
+        """Unless the recent chunks of the job are typical, its earlier rates stay."""
+        estimate = estimator.estimate if is_typical else self.estimates.get(job_id, estimator.estimate)
+        self._add_estimate(job_id, replace(estimate, is_measured=False, partial_bytes=estimator.partial_bytes))
 
     def update_factors(self, cost_factors: Mapping[str, float]) -> None:
         if not cost_factors.keys() <= self.cost_factors.keys():

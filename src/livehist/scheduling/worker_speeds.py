@@ -53,5 +53,5 @@ class WorkerSpeeds:
         running_weight = min(slot_count * chunk_weight / 2, progress.seconds / prior_rate)  # Half a chunk per slot.
         # The more a worker differs from its site, the less the site's rate says about it.
         similarity = min(1.0, prior_rate * (progress.weight + running_weight) / progress.seconds)
-        prior_weight = constants.SPEED_PRIOR_CHUNKS * chunk_weight * similarity
+        prior_weight = constants.SPEED_PRIOR_CHUNKS * slot_count * chunk_weight * similarity
         return (progress.seconds + prior_weight * prior_rate) / (progress.weight + running_weight + prior_weight)
