@@ -207,7 +207,7 @@ class Model:
         seconds = FILE_SERVICE_CALL_SECONDS + byte_count / self.file_service_bytes_per_second
         is_cross_site = source.site != reader.site
         delay = 2 * (REMOTE_ROUND_TRIP_COUNT if byte_count else 1) * (WAN_LATENCY if is_cross_site else LAN_LATENCY)
-        connected_at = self._connection_times.setdefault((reader.name, source.name), time + self.connection_seconds)
+        connected_at = self.open_connection(reader, source.name)
 
         def receive_bytes():
             self.transfer_seconds_by_worker[reader.name] += seconds / self.serving_speed_by_worker[reader.name]
@@ -224,6 +224,12 @@ class Model:
         )
         loop.call_at(max(time, connected_at), self.file_services[source.name].add_request, *request)
         return arrival
+
+    def open_connection(self, reader, address):
+        """Return the time from which `reader` can send requests to the worker `address`."""
+        return self._connection_times.setdefault(
+            (reader.name, address), reader.process.time() + self.connection_seconds
+        )
 
     def occupy_resource(self, key, time, seconds):
         """Return when a request that arrives at `time` has passed through a first-in, first-out resource."""
@@ -466,10 +472,15 @@ async def _run_cluster(world, files_by_dataset, run_client, inject_fault):
 
 def run_scenario(model, files_by_dataset, run_client, inject_fault=None):
     """Return the result of the coroutine `run_client(client)`, which starts after `inject_fault(world, cluster)`."""
+
+    async def open_connection(network, address):
+        model.open_connection(network.host, address)
+
     warm_up()
     world = World(model)
     with (
         patch.object(Partial, "byte_count", property(get_nominal_size)),
+        patch.object(SimulatedNetwork, "open_connection", open_connection),
         patch("tests.simulation.cluster.SimulatedExecutors", ModelledExecutors),
         contextlib.closing(world.kernel),
     ):

@@ -73,6 +73,7 @@ class Child:
     awaited_since: float = math.inf
     round_trip_seconds: float = MIN_REPORT_INTERVAL_SECONDS
     priorities_due_at: float = -math.inf
+    source_addresses: dict[str, None] = field(default_factory=dict)  # For its next directive.
     budget: DirectiveBudget = field(default_factory=DirectiveBudget)
 
     @property
@@ -183,6 +184,7 @@ class Parent(ABC, Generic[J]):
             ended_job_ids = child.ended_job_ids.union(child.report.executor_job_ids)
             directive.ended_job_ids = sorted(ended_job_ids.difference(self.jobs))
             child.ended_job_ids.clear()
+            directive.source_addresses, child.source_addresses = list(child.source_addresses), {}
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
             commands.append(Send(child.report.address, directive))
         if commands:

@@ -79,6 +79,7 @@ class Directive(Message):
     report_interval: float = 0.0  # Between a worker's reports of mere progress, in seconds.
     cluster_id: str = ""  # These two come from the leader. See `TermLog`.
     term_token: str = ""
+    source_addresses: list[str] = []  # File services that the worker is a partner of, and should stay connected to.
 
 
 class Probe(Message):

@@ -95,6 +95,17 @@ class Placement:
     def iter_local_duplicates(self, chunks: BitMap) -> Iterator[tuple[str, BitMap]]:
         return iter_duplicates(self._job, self._targets, chunks, chunks, self._seconds_per_weight, allows_busy=False)
 
+    def select_cheap_reads(self) -> BitMap:
+        """Return the last chunks of readers that would need less time to process them than a late read takes."""
+        job, chunks = self._job, BitMap()
+        if self._is_cross_site or not (job.is_short and job.non_local):
+            return chunks
+        max_weight = (2 * self._move_seconds - job.estimator.flush_seconds) / self._seconds_per_weight
+        for unfinished in map(job.compute_unfinished, job.ledger.holders):
+            if unfinished.intersect(job.non_local) and job.table.sum_weights(unfinished) < max_weight:
+                chunks |= unfinished & job.non_local
+        return chunks
+
     def _estimate_from_started_chunks(self) -> float:
         """Before any chunk has finished, the time for which the first ones have run is the only evidence."""
         rates = [

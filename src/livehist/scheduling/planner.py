@@ -154,8 +154,8 @@ class Planner(Generic[J]):
         return Stragglers(overdue, duplicates or self._duplicate_waiting_chunks(job, placement, readable - overdue))
 
     def _duplicate_waiting_chunks(self, job: J, placement: Placement, readable: BitMap) -> list[tuple[str, BitMap]]:
-        """A worker that has run out of chunks takes back those that its readers still wait for."""
-        waiting = (placement.waiting & readable) - job.ledger.duplicated
+        """A worker that has run out of chunks takes back those that its readers wait for, or that cost it little."""
+        waiting = ((placement.waiting | placement.select_cheap_reads()) & readable) - job.ledger.duplicated
         return list(placement.iter_local_duplicates(waiting)) if waiting and job.spec.options.speculation else []
 
     def _compute_urgency_factor(self, job: J) -> float:

@@ -11,6 +11,7 @@ from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.model.chunks import Chunk
+from livehist.model.derived import is_derived_root
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
 from livehist.model.members import Member, select_servers
@@ -29,6 +30,7 @@ class Locality:
         self._worker_keys: dict[str, int] = {}  # By name, for rendezvous hashing.
         self._key_array: NDArray[np.uint32] | None = None  # The values of `_worker_keys`, and their names.
         self._names: list[str] = []
+        self._unannounced_roots: list[str] = []
         self._rankings: dict[str, list[str]] = {}  # By storage root: its first partners, in order.
 
     def add_worker(self, worker: Child) -> None:
@@ -51,6 +53,14 @@ class Locality:
 
     def list_exclusive_roots(self, worker: Child) -> list[str]:
         return [root for root in worker.capacity.servers_by_root if len(self.workers_by_root[root]) == 1]
+
+    def select_next_source(self) -> tuple[str, list[str]]:
+        """Return the address of one worker's storage root, each in turn, and the partners that should connect to it."""
+        self._unannounced_roots = self._unannounced_roots or list(self.workers_by_root)
+        root = self._unannounced_roots.pop() if self._unannounced_roots else ""
+        if len(workers := self.workers_by_root.get(root, {})) != 1 or is_derived_root(root):
+            return "", []
+        return next(iter(workers.values())).report.address, self._list_partners(root, 2 * constants.PARTNER_COUNT)
 
     def compute_common_chunks(self, job: SiteJob) -> BitMap:
         """Return the chunks that every worker reads without another worker's help."""

@@ -118,6 +118,9 @@ class Packetizer(OutputCollector):
             item.report.read_seconds_per_byte for item in self.children.values()
         )
         self._announce_idle_slots()
+        address, partners = self.locality.select_next_source()
+        for name in partners:  # A first connection can take longer than the chunks that a short job moves.
+            self.children[name].source_addresses[address] = None
         for job in self._planner.iter_due_jobs(now, self._idle_slot_count < MAX_IDLE_FRACTION * self.slot_count):
             with self.isolate_errors(job.spec.id):
                 self._plan_job(job, now)

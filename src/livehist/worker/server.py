@@ -167,6 +167,8 @@ class WorkerServer:
                 if self._machine.uplink.parent_incarnation != parent_incarnation:
                     # Otherwise a query on an idle site waits for a TLS handshake with every worker.
                     self._tasks.spawn(self._network.open_connection(message.address))
+                for address in message.source_addresses:
+                    self._tasks.spawn(self._network.open_connection(address))
                 report = self._unanswered_report
                 if report is not None and message.acknowledged_sequence >= report.sequence:
                     metrics.PULL_SECONDS.observe(now - report.sent_at)
