@@ -83,9 +83,8 @@ class ContainerTable:
         """Compare the rows at the ascending `indexes` in one pass, which is far faster than a record each."""
         breaks = np.flatnonzero(np.diff(indexes) > 1)
         starts, stops = indexes[np.append(0, breaks + 1)], indexes[np.append(breaks, -1)] + 1
-        if list(map(len, rows := _join_slices(self._rows, starts, stops))) != _join_slices(
-            self._lengths, starts, stops
-        ):
+        rows = _join_slices(self._rows, starts, stops)
+        if list(map(len, rows)) != _join_slices(self._lengths, starts, stops):
             return True
         keys, values = (_join_slices(self._items, offsets[starts], offsets[stops]) for offsets in self._offsets)
         return not all(map(operator.is_, _iter_items(rows), keys + values))

@@ -152,9 +152,8 @@ class FunctionCaches:
         """Return what the last call has stored in cached results, and the results whose changes cannot be detected."""
         values: list[Any] = []
         for function, results in list(self._results_by_function.items()):
-            values += (
-                list_cache_entries(function) if results.snapshot.problem else results.snapshot.read_changes().values()
-            )
+            snapshot = results.snapshot
+            values += list_cache_entries(function) if snapshot.problem else snapshot.read_changes().values()
         return values
 
     def _find_results(self, function: Any) -> _SavedResults | None:
@@ -163,9 +162,8 @@ class FunctionCaches:
             snapshots = self.list_snapshots()
             if not any(item.has_saved(function) for item in snapshots):
                 return None
-            self._results_by_function[function] = _SavedResults(
-                snapshots[0].create_child(), list_cache_entries(function)
-            )
+            results = _SavedResults(snapshots[0].create_child(), list_cache_entries(function))
+            self._results_by_function[function] = results
         return self._results_by_function[function]
 
     def clear_cache(self, function: Any) -> None:
@@ -187,7 +185,7 @@ class FunctionCaches:
                 self._unverified_calls.setdefault(function, set()).add(call)
             return result
         if not results.is_cleared and _has_value(self._client_results.get(function, {}).get(call)):
-            compute_result = self._guard.tolerate_arguments()(compute_result)
+            compute_result = functools.partial(self._guard.call_tolerating_arguments, compute_result)
         results.chunk_miss_count += 1
         is_saved = results.chunk_miss_count <= MAX_MISS_COUNT_PER_CHUNK
         if is_saved and results.is_reusable and not results.has_many_misses:
@@ -199,17 +197,14 @@ class FunctionCaches:
         inputs = self._list_inputs(function, call, results)
         for record in before:
             results.is_reusable &= not any(item.is_affected(record) for item in inputs)
-        for other, other_results in list(self._results_by_function.items()):
-            if any(other in item for item in inputs):
-                results.is_reusable &= other_results.is_reusable and before.keys().isdisjoint(
-                    other_results.snapshot.origins
-                )
+        for callee, saved in list(self._results_by_function.items()):
+            if any(callee in item for item in inputs):
+                results.is_reusable &= saved.is_reusable and before.keys().isdisjoint(saved.snapshot.origins)
         result = self._compute_result(function, call, compute_result, results, is_observed=True)
         after = self._read_changes()
         results.result_count += 1
-        results.is_reusable &= list(map(_compute_fingerprint, before.values())) == list(
-            map(_compute_fingerprint, after.values())
-        )
+        old, new = (list(map(_compute_fingerprint, changes.values())) for changes in (before, after))
+        results.is_reusable &= old == new
         return result
 
     def _list_inputs(self, function: Any, call: Call, results: _SavedResults) -> list[FunctionInputs]:
@@ -237,11 +232,11 @@ class FunctionCaches:
             result = compute_result()
             has_drawn = random_state != self.dump_random_state()
         result = self._select_result(function, call, result, results.is_cleared)
-        generator_count = len(results.snapshot.list_generators())
+        generator_count = len(results.snapshot.generator_records)
         results.snapshot.add_values([result], StateOrigin.MODULE)
-        mix_seed(new_generators := results.snapshot.list_generators()[generator_count:], self._seed)
-        results.is_reusable &= not (has_drawn or new_generators)
-        if seed is not None and has_drawn and not new_generators:
+        has_new_generators = results.snapshot.seed_generators(self._seed, generator_count)
+        results.is_reusable &= not (has_drawn or has_new_generators)
+        if seed is not None and has_drawn and not has_new_generators:
             results.draw_counts[seed] += 1
         return result
 
@@ -298,9 +293,8 @@ class FunctionCaches:
         has_equal_sentinels = expected.sentinel_names in (None, list_sentinel_names(result, check.sentinels))
         if has_equal_digest and has_equal_sentinels:
             return result
-        has_summary = (
-            has_equal_sentinels and expected.summary is not None and check.has_summary(result, expected.summary)
-        )
+        summary = expected.summary if has_equal_sentinels else None
+        has_summary = summary is not None and check.has_summary(result, summary)
         if not has_summary:
             check.check_hash_independence(f"the cached result of {_get_name(function)}")
         if expected.values:
@@ -324,7 +318,7 @@ class FunctionCaches:
                 record.saved = record.read_contents()
                 parts += record.list_children()
             snapshot.add_values(parts, StateOrigin.MODULE)
-            mix_seed(snapshot.list_generators()[generator_count:], self._seed)
+            snapshot.seed_generators(self._seed, generator_count)
         return result
 
     def _build_refusal(self, function: Any) -> AnalysisRefusedError:

@@ -223,12 +223,8 @@ def has_used_numba_generators() -> bool:
 def replace_global_streams(seed: bytes) -> Iterator[None]:
     """Use the streams of `seed` in the block, and continue the current ones afterwards."""
     python_state, numpy_state, *numba_states, _ = get_global_state()
-    numpy_generator, source_state, seeds = (
-        mtrand.get_bit_generator(),
-        vars(_ENTROPY_SOURCE).copy(),
-        take_explicit_seeds(),
-    )
-    seeded_states = _seeded_numba_states.copy()
+    numpy_generator, source_state = mtrand.get_bit_generator(), vars(_ENTROPY_SOURCE).copy()
+    seeds, seeded_states = take_explicit_seeds(), _seeded_numba_states.copy()
     seed_global_generators(seed)
     take_explicit_seeds()
     try:

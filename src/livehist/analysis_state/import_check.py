@@ -81,10 +81,7 @@ class ImportCheck:
                 importlib.import_module(name)
             except MemoryError:
                 raise
-            except (
-                Exception,
-                SystemExit,
-            ):  # The import is repeated, and reports its error, if the analysis needs the module.
+            except (Exception, SystemExit):  # An analysis that needs the module repeats the import, and gets its error.
                 continue
             self._assign_constants(name)
         for name in other_names if module_names else ():  # A module may have assigned its own value to a package.

@@ -42,8 +42,7 @@ class _DirectoryLocator(caching._CacheLocator):
     def get_source_stamp(self) -> str:
         return self._directory.name
 
-    def get_disambiguator(self) -> str:
-        return self._directory.name
+    get_disambiguator = get_source_stamp
 
 
 def _open_cache(function: object, directory: Path) -> Any:

@@ -25,6 +25,7 @@ from livehist.analysis_state.state_records import Record
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bytecode import iter_code_objects
 from livehist.shipping.numba_objects import is_typed_container
+from livehist.shipping.random_state import mix_seed
 
 # A call of one of these may modify the objects that it holds without counting a reference to them.
 _BORROWING_TYPES = (BuiltinMethodType, MethodWrapperType, functools.partial)
@@ -84,8 +85,10 @@ class StateSnapshot:
         """Return the objects of exactly `object_type`, in an order that is the same in every executor."""
         return [value for value in self._objects.values() if type(value) is object_type]
 
-    def list_generators(self) -> list[Any]:
-        return [record.owner for record in self.generator_records]
+    def seed_generators(self, seed: int, first_index: int = 0) -> bool:
+        """Mix `seed` into the generators from `first_index` on, and return whether there are any."""
+        mix_seed([record.owner for record in self.generator_records[first_index:]], seed)
+        return len(self.generator_records) > first_index
 
     def add_namespace(self, namespace: dict[str, Any], origin: StateOrigin) -> list[Any]:
         """Save the bindings of the globals `namespace`, and return their values for `add_values`."""
@@ -131,23 +134,14 @@ class StateSnapshot:
                 owners += filter(self._is_library_namespace, record.list_children())
 
     def list_changed_records(self) -> list[Record]:
-        with (
-            ExitStack() as comparisons
-        ):  # That of a record counts references to its items, which may be a table's rows.
-            ranges_by_table = {
-                table: comparisons.enter_context(table.watch.take_written_ranges()) for table in self._tables
-            }
-            for table, ranges in ranges_by_table.items():
-                self.origins |= dict.fromkeys(
-                    table.extract_changed_rows(ranges, self._borrowed_ids), self._tables[table]
-                )
+        with ExitStack() as watches:  # Comparing a record counts references to its items, which may be a table's rows.
+            all_ranges = [watches.enter_context(table.watch.take_written_ranges()) for table in self._tables]
+            for (table, origin), ranges in zip(self._tables.items(), all_ranges, strict=True):
+                self.origins |= dict.fromkeys(table.extract_changed_rows(ranges, self._borrowed_ids), origin)
             return [record for record in self.origins if record.has_changed()]
 
     def read_changes(self) -> dict[Record, Any]:
         return {record: record.read_contents() for record in self.list_changed_records()}
-
-    def read_generator_states(self) -> list[Any]:
-        return [record.read_contents() for record in self.generator_records]
 
     def restore_state(self, changed_records: Iterable[Record]) -> None:
         """Undo the changes. A change that cannot be undone sets `problem`."""

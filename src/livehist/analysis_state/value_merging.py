@@ -64,15 +64,9 @@ def _list_children(value: Any, package_names: Collection[str]) -> list[Any]:
     if isinstance(value, FunctionType):
         is_copied = get_library_name(value) in package_names and not is_importable(value)
         return [value.__closure__, value.__defaults__] if is_copied else []
-    if (
-        isinstance(value, CellType | argparse.Namespace | SimpleNamespace)
-        or get_library_name(type(value)) in package_names
-    ):
-        return (
-            []
-            if isinstance(value, type)
-            else [*_record_slots(value).saved.values(), *getattr(value, "__dict__", {}).values()]
-        )
+    is_shipped = get_library_name(type(value)) in package_names and not isinstance(value, type)
+    if is_shipped or isinstance(value, CellType | argparse.Namespace | SimpleNamespace):
+        return [*_record_slots(value).saved.values(), *getattr(value, "__dict__", {}).values()]
     return []
 
 

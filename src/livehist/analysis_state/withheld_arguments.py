@@ -1,9 +1,17 @@
 """Refusal of an analysis that reads the client's command line, which may hold credentials and is not sent."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from types import FrameType
 from typing import Any
+
+
+def _report_calls(name: str) -> Any:
+    def call_method(arguments: "WithheldArguments", *values: Any) -> Any:
+        arguments._report_read(sys._getframe(1))
+        return getattr(list, name)(arguments, *values)
+
+    return call_method
 
 
 class WithheldArguments(list[str]):
@@ -20,21 +28,7 @@ class WithheldArguments(list[str]):
             self._report_read(sys._getframe(1))
         return super().__getitem__(index)
 
-    def __contains__(self, text: object) -> bool:
-        self._report_read(sys._getframe(1))
-        return super().__contains__(text)
-
-    def __iter__(self) -> Iterator[str]:
-        self._report_read(sys._getframe(1))
-        return super().__iter__()
-
-    def __len__(self) -> int:
-        self._report_read(sys._getframe(1))
-        return super().__len__()
-
-    def index(self, *arguments: Any) -> int:
-        self._report_read(sys._getframe(1))
-        return super().index(*arguments)
+    __contains__, __iter__, __len__, index = map(_report_calls, ("__contains__", "__iter__", "__len__", "index"))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return list, (self.copy(),)

@@ -14,7 +14,7 @@ import re
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from types import FrameType
 from typing import Any, BinaryIO, ClassVar, NoReturn
 
@@ -22,6 +22,7 @@ from livehist.analysis_state.environment import MACHINE_VARIABLE
 from livehist.analysis_state.opened_files import OpenedFiles
 from livehist.analysis_state.withheld_arguments import WithheldArguments
 from livehist.analysis_state.working_directory import WorkingDirectory
+from livehist.environment.library_patches import replace_attributes
 from livehist.model.failures import AnalysisRefusedError
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
@@ -133,23 +134,14 @@ class WithheldInputGuard:
         if self._error is not None:
             raise self._error
 
-    @contextmanager
-    def tolerate_imports(self) -> Iterator[None]:
+    def tolerate_imports(self) -> AbstractContextManager[object]:
         """For the imports whose results are then compared. A later one, such as a second attempt, is not."""
-        names, self._imported_modules = self._imported_modules, [*self._imported_modules, *self._compared_modules]
-        try:
-            yield
-        finally:
-            self._imported_modules = names
+        return replace_attributes({(self, "_imported_modules"): [*self._imported_modules, *self._compared_modules]})
 
-    @contextmanager
-    def tolerate_arguments(self) -> Iterator[None]:
+    def call_tolerating_arguments(self, function: Callable[[], Any]) -> Any:
         """For a call whose result the client's replaces."""
-        was_tolerating, self._tolerates_arguments = self._tolerates_arguments, True
-        try:
-            yield
-        finally:
-            self._tolerates_arguments = was_tolerating
+        with replace_attributes({(self, "_tolerates_arguments"): True}):
+            return function()
 
     @contextmanager
     def forget_refusals(self) -> Iterator[None]:
@@ -267,9 +259,8 @@ class WithheldInputGuard:
         return {name for name in names if not MACHINE_VARIABLE.fullmatch(name)}
 
     def _tolerate_lookup(self) -> bool:
-        is_tolerated = (frame := _find_running_import()) is not None and _get_module_name(
-            frame
-        ) in self._imported_modules
+        frame = _find_running_import()
+        is_tolerated = frame is not None and _get_module_name(frame) in self._imported_modules
         self.tolerated_lookup_count += is_tolerated
         return is_tolerated
 

@@ -53,7 +53,6 @@ from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.pieces import PIECE_BYTES
 from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
-from livehist.shipping.random_state import mix_seed
 from livehist.system.garbage_collection import pause_garbage_collection
 from livehist.system.mapped_files import map_files
 
@@ -156,7 +155,9 @@ class AnalysisLoader:
         The analysis's own are last, since a call may add to them.
         """
         *states, count = get_global_state()
-        states += [*(GeneratorRecord(item).saved for item in generators), *self.snapshot.read_generator_states()]
+        states += [
+            item.read_contents() for item in (*map(GeneratorRecord, generators), *self.snapshot.generator_records)
+        ]
         return [pickle.dumps(state) for state in (count, *states)]
 
     def has_used_stale_code(self) -> bool:
@@ -200,7 +201,7 @@ class AnalysisLoader:
         self._changed_records = None
         self._working_directory.enter_directory()
         seed_global_generators(self._seed)
-        mix_seed(self.snapshot.list_generators(), int.from_bytes(self._seed))
+        self.snapshot.seed_generators(int.from_bytes(self._seed))
         take_explicit_seeds()
 
     def _load_analysis(self) -> None:
@@ -292,7 +293,7 @@ class AnalysisLoader:
             return
         snapshot = self.snapshot
         earlier_changes, random_state = snapshot.read_changes(), pickle.dumps(get_global_state())
-        generator_count = len(snapshot.list_generators())
+        generator_count = len(snapshot.generator_records)
         # The client may have imported the module before it turned warnings into errors.
         with warnings.catch_warnings(action="ignore") if raises_warnings(self._call_settings) else nullcontext():
             yield
@@ -303,9 +304,9 @@ class AnalysisLoader:
                 keys = list_changed_keys(earlier_changes[record], contents)
                 record.saved |= {key: contents[key] for key in keys if key in contents}
         self._extend_snapshot(self._analysis)
-        mix_seed(new_generators := snapshot.list_generators()[generator_count:], int.from_bytes(self._seed))
+        has_new_generators = snapshot.seed_generators(int.from_bytes(self._seed), generator_count)
         if name in self._import_hook.shipped_names:
-            if new_generators or random_state != pickle.dumps(get_global_state()):
+            if has_new_generators or random_state != pickle.dumps(get_global_state()):
                 snapshot.problem = f"{name} uses random numbers, and is imported inside a function"
             elif any(
                 snapshot.origins[record] is not StateOrigin.CLIENT and record.owner is not sys.getrecursionlimit

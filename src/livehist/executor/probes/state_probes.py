@@ -6,8 +6,7 @@ from typing import Any
 from livehist.analysis_state.global_generators import has_used_numba_generators, take_explicit_seeds
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.probes.prefilled_state import PrefilledStateGuard, compute_leaf_digests
-from livehist.executor.probes.seed_guard import check_seeds
-from livehist.executor.probes.stored_numbers import RunRange, check_stored_numbers, may_carry_numbers
+from livehist.executor.probes.random_numbers import RunRange, check_seeds, check_stored_numbers, may_carry_numbers
 from livehist.executor.splitting import discard_printed_text
 from livehist.model.chunks import Chunk
 from livehist.shipping.aliases import list_reachable_objects

@@ -1,29 +1,35 @@
-"""Refusal of random numbers that the first call stores for later ones, such as the parameters of toys.
+"""Refusal of random numbers that depend on earlier calls, since every chunk is a first call.
 
-A single process draws them once. Every chunk is a first call, and would draw its own.
+A single process draws stored numbers, such as the parameters of toys, once; each chunk would draw its own. There, a
+generator that the first call creates continues its stream, and a counter gives each call a new seed; each chunk would
+get the first call's numbers.
 """
 
 import functools
 import operator
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+import random
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
-from livehist.analysis_state.global_generators import take_explicit_seeds
+import awkward as ak
+import numpy as np
+
+from livehist.analysis_state.global_generators import has_used_numba_generators, take_explicit_seeds
 from livehist.analysis_state.state_records import MappingRecord, Record, list_changed_keys
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.executor.loader import AnalysisLoader
 from livehist.executor.probes.prefilled_state import ALL_ENTRIES, compute_leaf_digests, describe_entry
-from livehist.executor.probes.seed_guard import list_new_generators
 from livehist.model.chunks import Chunk
 from livehist.model.failures import AnalysisRefusedError
+from livehist.shipping.aliases import list_reachable_objects
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.value_digests import compute_digest
 
 # The running maximum of random numbers survives the later calls of one probe with a probability of at most a half.
 _FIRST_SEED, _OTHER_SEED, *_FURTHER_SEEDS = (bytes([index]) * 16 for index in range(1, 17))
-_LATER_SEED = b"a later chunk..."
+_LATER_SEED, _OTHER_CHUNK_SEED = b"a later chunk...", b"another chunk..."
 _MIN_SCREENED_COUNT, _SCREENED_DIVISOR = 500, 64  # The entries of each call of `may_carry_numbers`.
 _MAX_DEPTH, _MAX_ITEM_COUNT = 6, 64  # A deeper or larger dict is one value.
 
@@ -171,10 +177,10 @@ def may_carry_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRange,
         return take_explicit_seeds(), loader.dump_streams()
 
     with _tolerate_errors(loader):
-        entries, generators = _read_entries(loader), list_new_generators(loader)
+        entries, generators = _read_entries(loader), _list_new_generators(loader)
         loader.reset_streams(_FIRST_SEED)
         carried_use, digests = observe_call(), _digest_kept_entries(loader, entries)
-        if not set(map(id, generators)).isdisjoint(map(id, list_new_generators(loader))):
+        if not set(map(id, generators)).isdisjoint(map(id, _list_new_generators(loader))):
             return True
         loader.reset_state(_FIRST_SEED)
         if observe_call() != carried_use or not (carried_use[0] or (not has_seeded and loader.has_drawn_numbers())):
@@ -210,3 +216,54 @@ def check_stored_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRan
             "call, so each would get other numbers. Draw them in the constructor, at the top level or in a "
             "functools.cache function."
         )
+
+
+def check_seeds(loader: AnalysisLoader, run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]) -> None:
+    """Check the call that has just ended, by further calls."""
+    seeds = take_explicit_seeds()
+    if (seeds or has_used_numba_generators()) and _repeats_stream(loader, seeds, run_chunk, half_calls):
+        raise AnalysisRefusedError(
+            "it seeds a random generator only in its first call, or from a count of its calls. Every chunk "
+            "is a first call, so all would get the same random numbers. Create the generator in the "
+            "constructor or at the top level, or create it without a seed."
+        )
+
+
+def _repeats_stream(
+    loader: AnalysisLoader, seeds: set[int], run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]
+) -> bool:
+    """Return whether a second call would draw other numbers than the first, whose own are those of any chunk."""
+    generators = _list_new_generators(loader)
+    end_states = loader.dump_streams(generators)
+    loader.reset_streams()
+    start_states = loader.dump_streams(generators)
+    later_seeds = _collect_seeds(run_chunk)
+    states = zip(start_states, end_states, loader.dump_streams(generators), strict=False)
+    continued_states = {end for start, end, later in list(states)[1:] if later not in (start, end)}
+    has_other_seeds = bool(seeds - later_seeds and later_seeds - seeds)
+    if continued_states and not has_other_seeds:
+        loader.reset_state(_OTHER_CHUNK_SEED)
+        _collect_seeds(run_chunk)
+        continued_states.intersection_update(loader.dump_streams(_list_new_generators(loader)))
+    if not (continued_states or has_other_seeds):
+        return False
+    first_half, second_half = map(_collect_seeds, half_calls)  # The seed may still come from the events.
+    return (seeds - later_seeds or seeds) <= second_half or bool(second_half and first_half == second_half)
+
+
+def _list_new_generators(loader: AnalysisLoader) -> list[Any]:
+    return [
+        part
+        for part in list_reachable_objects(
+            loader.list_changed_values(), leaf_types=(ak.Array, ak.Record), leaves=loader.snapshot
+        )
+        if isinstance(part, GENERATOR_TYPES)
+        and not isinstance(part, random.SystemRandom | np.random.SeedSequence)
+        and not loader.is_seeded_per_chunk(part)
+    ]
+
+
+def _collect_seeds(call: Callable[[], Any]) -> set[int]:
+    with suppress(Exception):  # The analysis may require more events, or its initial state.
+        call()
+    return take_explicit_seeds()
