@@ -30,7 +30,6 @@ from livehist.file_service.credential_cache import CredentialCache
 from livehist.file_service.derived_service import DerivedService
 from livehist.file_service.derived_store import DirectoryStore
 from livehist.file_service.index_mirror import IndexMirror
-from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.service import FileService
 from livehist.file_service.url_scanner import UrlPolicy
 from livehist.file_service.user_processes import UserProcesses
@@ -192,7 +191,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             ),
             request_index=file_service.index_requests.request_index,
             user_processes=user_processes,
-            readers=file_service.readers,
+            reader_forker=file_service.readers.fork_client,
             get_priority=lambda job_id: server.get_priority(job_id),
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
@@ -297,7 +296,6 @@ def _create_file_service(
         _select_url_policy(config),
         column_cache,
         user_processes,
-        ReaderPool(slot_count or _count_cores()),
     )
     resources.callback(file_service.close)
     return file_service, user_processes

@@ -106,6 +106,7 @@ class TranscodeBlocks(Struct, frozen=True, array_like=True, tag=True):
 _REQUEST_TYPES: Any = ReadFileIndex | ReadFileRanges | CopyFileRanges | ReceiveExtents | SendExtents | TranscodeBlocks
 _sources: TTLCache[OpenFile, FileSource] = TTLCache(MAX_OPEN_FILE_COUNT, MAX_OPEN_SECONDS)
 _mappings: TTLCache[int, memoryview] = TTLCache(MAX_MAPPING_COUNT, MAPPING_SECONDS)  # Of buffers, by inode.
+_thread_state = threading.local()
 _cache_condition = threading.Condition()
 
 
@@ -165,6 +166,9 @@ def _send_extents(request: SendExtents, channel: BlockingChannel, descriptor: in
 
 def _execute_request(channel: BlockingChannel, descriptors: list[int]) -> list[Buffer]:
     request, payload = channel.receive(_REQUEST_TYPES)
+    if not (isinstance(request, SendExtents) or hasattr(_thread_state, "is_niced")):
+        os.nice(NICE_INCREMENT)  # It applies to this thread. Other nodes' reads must not starve behind the daemon.
+        _thread_state.is_niced = True
     if isinstance(request, TranscodeBlocks):
         stored = split_content(payload, (block_range.byte_count for block_range in request.block_ranges))
         return transcode_blocks(request.block_ranges, stored, request.requires_speedup)
@@ -228,7 +232,6 @@ def main() -> None:
     serve_connection: Callable[[socket.socket], None] = serve_daemon
     if CONFINEMENT_VARIABLE in os.environ:
         serve_connection = functools.partial(_serve_confined, isolation.list_available_mechanisms())
-    os.nice(NICE_INCREMENT)
     with suppress(LivehistError):  # XRootD is imported after the fork, since its client starts threads.
         get_backend("https://")
     gc.freeze()

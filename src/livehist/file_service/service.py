@@ -68,10 +68,9 @@ class FileService:
         url_policy: UrlPolicy = UrlPolicy.REQUIRE_ISOLATION,
         column_cache: ColumnCache | None = None,
         user_processes: UserProcesses | None = None,
-        readers: ReaderPool | None = None,
     ) -> None:
         self._user_processes = user_processes
-        self.readers = readers or ReaderPool(process_count)
+        self.readers = ReaderPool(process_count)
         self._roots = {root.name: root for root in storage_roots}
         self.root_names = list(self._roots)
         self._process_count = process_count

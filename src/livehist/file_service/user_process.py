@@ -19,7 +19,6 @@ from livehist.file_service import scanner
 from livehist.file_service.user_processes import LOGIN_HEADER, Login
 from livehist.system import isolation
 from livehist.system.linux import set_parent_death_signal
-from livehist.tasks import NICE_INCREMENT
 
 
 def _serve_user(mechanisms: list[str], connection: socket.socket) -> None:
@@ -34,7 +33,6 @@ def _serve_user(mechanisms: list[str], connection: socket.socket) -> None:
     if login.is_scanner:
         scanner.serve_tasks(connection)
     else:
-        os.nice(NICE_INCREMENT)
         gc.set_threshold(file_reader.COLLECTION_THRESHOLD)
         file_reader.serve_daemon(connection)
 

@@ -32,7 +32,7 @@ from livehist.executor.protocol import (
     RunSpec,
     TemplateSettings,
 )
-from livehist.file_service.reader_pool import ReaderPool
+from livehist.file_service.fork_client import Forker
 from livehist.file_service.user_processes import UserProcesses
 from livehist.model import failures
 from livehist.model.chunks import FIRST_DIVISIBLE_PLAN_VERSION, Chunk
@@ -121,7 +121,7 @@ class ExecutorPool:
         column_cache: ColumnCache | None = None,
         request_index: RequestIndex | None = None,
         user_processes: UserProcesses | None = None,
-        readers: ReaderPool | None = None,
+        reader_forker: Forker | None = None,
         get_priority: Callable[[str], float] = lambda job_id: 1.0,
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
@@ -147,7 +147,7 @@ class ExecutorPool:
             request_index,
             list(map(os.path.abspath, hidden_paths)),
             user_processes,
-            readers,
+            reader_forker,
             get_priority,
         )
         self.read_times = self._reads.read_times

@@ -27,6 +27,7 @@ from livehist.events.index.store import decode_record
 from livehist.events.listing import join_location
 from livehist.executor.file_reader import OpenFile, TranscodeBlocks
 from livehist.executor.protocol import FileLocation, ReadRemote, RunSpec
+from livehist.file_service.fork_client import Forker
 from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.user_processes import UserProcesses, UserSession
 from livehist.model.chunks import Chunk
@@ -105,7 +106,7 @@ class ReadService:
         request_index: RequestIndex | None = None,
         hidden_paths: Sequence[str] = (),
         user_processes: UserProcesses | None = None,
-        readers: ReaderPool | None = None,
+        reader_forker: Forker | None = None,
         get_priority: Callable[[str], float] = lambda job_id: 1.0,
     ) -> None:
         self._get_priority = get_priority
@@ -120,7 +121,7 @@ class ReadService:
         self._fetch_artifacts = fetch_artifacts
         self._cache = cache or ColumnCache(slot_count)
         self._policy = CachePolicy(self._cache.capacity_bytes, slot_count)
-        self._readers = readers or ReaderPool(slot_count)
+        self._readers = ReaderPool(slot_count, fork_client=reader_forker)
         # For URLs under no storage root. `run_local` hides nothing, and reads them with its user's credentials.
         self._url_readers = ReaderPool(slot_count, hidden_paths) if hidden_paths else self._readers
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
