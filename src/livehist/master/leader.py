@@ -195,7 +195,7 @@ class Leader:
     async def start(self) -> None:
         """Start every loaded job, and only then serve nodes: a job that this leader does not know counts as ended."""
         queries = sorted(self._table.queries.values(), key=lambda query: query.state.info.total_event_count)
-        await asyncio.gather(*map(self._runner.add_query, queries))  # The smallest plans load first.
+        await self._runner.add_queries(queries)  # The smallest plans load first.
         self._blobs.inherit_temporary_blobs(
             name for query in queries if query.status is Status.RUNNING for name in query.state.blobs
         )

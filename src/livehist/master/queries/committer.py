@@ -60,6 +60,8 @@ class Committer:
         self.job = job
         self.backlog_bytes = 0
         self.is_suspended = False
+        self.is_deferred = False  # Until `resume_commits`, unless the query ends first.
+        self._has_committed = asyncio.Event()
         self._machine = machine
         self._queue = queue
         self._publisher = publisher
@@ -107,7 +109,16 @@ class Committer:
 
     def needs_batches(self, now: float) -> bool:
         """Return whether a further batch would give a client a view sooner."""
-        return now < self.query.watched_until and not self._queue.is_waiting(self._wakeup)
+        return now < self.query.watched_until and not (self.is_deferred or self._queue.is_waiting(self._wakeup))
+
+    def resume_commits(self) -> None:
+        self.is_deferred = False
+        self._wakeup.set()
+
+    async def wait_for_first_commit(self, timeout: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._has_committed.wait()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
         """The first command wins, unless `replaces_request`. `commit` is that of the client's request."""
@@ -142,6 +153,8 @@ class Committer:
             self.query.results.end_work(self.query.id)
 
     async def _commit_until_final(self) -> None:
+        while self.is_deferred and self._end_command is None and not self._has_all_batches():
+            await self._wait_for_wakeup(None)
         await self._load_total()
         while not self.query.status.is_final:
             await self._wait_until_due()
@@ -369,6 +382,7 @@ class Committer:
     async def _finish_commit(self, previous_coverage: BitMap) -> None:
         await self._publisher.check_targets(self.query)
         self._committed_at = get_time()
+        self._has_committed.set()
         self._machine.remove_chunks(self.job.spec.id, self.query.state.coverage - previous_coverage)
         if not previous_coverage:
             self.query.record_event("first view")

@@ -22,6 +22,7 @@ from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.status import can_change
 from livehist.master.queries.stored_query import StoredQuery
 from livehist.master.queries.table import QueryTable, Submission
+from livehist.master.queries.takeover_queue import defer_large_queries, resume_in_turns
 from livehist.master.reuse.friends import FriendCopier
 from livehist.master.reuse.seeding import ResultReuse
 from livehist.master.term_log import TermLog
@@ -102,15 +103,19 @@ class QueryRunner:
                 await self._table.save_submission(submission, commit)
                 self.admission.enqueue_query(submission.query)
 
-    async def add_query(self, query: StoredQuery) -> None:
-        """Take charge of a query that an earlier term stored.
+    async def add_queries(self, queries: list[StoredQuery]) -> None:
+        """Take charge of the queries that earlier terms stored.
 
         No change is served yet, so this needs no lock. A request for a view may hold it for a whole transfer.
         """
-        if query.status is Status.RUNNING:
-            await self._start_job(query)
-        elif query.status is Status.QUEUED:
-            self.admission.enqueue_query(query)
+        for query in queries:
+            if query.status is Status.QUEUED:
+                self.admission.enqueue_query(query)
+        running = [query for query in queries if query.status is Status.RUNNING and await self._check_metadata(query)]
+        committers = list(map(self._add_job, running))
+        self._tasks.spawn(resume_in_turns(defer_large_queries(committers)))
+        for committer in committers:
+            self._tasks.spawn(self._run_job(committer))
 
     async def resume_query(self, query: StoredQuery, commit: Commit, code_source: StoredQuery | None = None) -> None:
         async with query.lock:
@@ -208,7 +213,8 @@ class QueryRunner:
         async with query.lock:
             if query.status is Status.QUEUED:
                 await query.commit_status(Status.RUNNING)
-                await self._start_job(query)
+                if await self._check_metadata(query):
+                    self._tasks.spawn(self._run_job(self._add_job(query)))
             if query.id not in self.committers:
                 self.admission.remove_query(query)
 
@@ -228,14 +234,15 @@ class QueryRunner:
         committer.job.saved_at = get_time()
         self._tasks.spawn(self._run_job(committer))
 
-    async def _start_job(self, query: StoredQuery) -> None:
+    async def _check_metadata(self, query: StoredQuery) -> bool:
+        """Return False if it has failed the query."""
         try:
             for name, metadata in query.definition.metadata_by_dataset.items():
                 check_nesting(name, metadata)
         except InvalidRequestError as error:  # The cluster was upgraded while the query ran.
             await query.commit_status(Status.FAILED, str(error))
-            return
-        self._tasks.spawn(self._run_job(self._add_job(query)))
+            return False
+        return True
 
     def _add_job(self, query: StoredQuery, saved_at: float = -math.inf) -> Committer:
         definition, state = query.definition, query.state

@@ -1,0 +1,46 @@
+"""A new leader resumes the views of large results in the order of their age. See journal/takeover.md.
+
+Their totals, samples and commits share its links. If all began at once, the oldest view would wait for every other.
+"""
+
+import asyncio
+from collections.abc import Collection
+
+from livehist.master.queries.committer import Committer
+from livehist.storage.blobs.names import sum_blob_bytes
+from livehist.tasks import MIN_BULK_BYTES, run_all
+
+MAX_CONCURRENT_TURNS = 7  # From a sample's order to its commit, a link has time for six totals.
+MAX_TURN_SECONDS = 2.0  # The sites may have no outputs of the query.
+START_BYTES_PER_SECOND = 160e6  # Turns start at least this far apart, so that they also end in their order.
+MAX_START_INTERVAL_SECONDS = 0.2
+MAX_WATCHED_AGE_SECONDS = 10.0  # A query whose commit is this much older than the newest probably had no watcher.
+
+
+def defer_large_queries(committers: Collection[Committer]) -> list[Committer]:
+    """Return those of `committers` that must now wait for `resume_in_turns`, in the order of their turns."""
+
+    def compute_sort_key(committer: Committer) -> tuple[bool, float]:
+        committed_at = committer.query.state.info.committed_at
+        return committed_at < newest_time - MAX_WATCHED_AGE_SECONDS, committed_at
+
+    large = [item for item in committers if sum_blob_bytes(item.query.state.blobs) >= MIN_BULK_BYTES]
+    newest_time = max((item.query.state.info.committed_at for item in large), default=0.0)
+    for committer in large:
+        committer.is_deferred = True
+    return sorted(large, key=compute_sort_key)
+
+
+async def resume_in_turns(committers: list[Committer]) -> None:
+    """A turn lasts until the query's first commit."""
+    permits, start_lock = asyncio.Semaphore(MAX_CONCURRENT_TURNS), asyncio.Lock()
+
+    async def take_turn(committer: Committer) -> None:
+        async with permits:
+            async with start_lock:
+                committer.resume_commits()
+                start_seconds = sum_blob_bytes(committer.query.state.blobs) / START_BYTES_PER_SECOND
+                await asyncio.sleep(min(start_seconds, MAX_START_INTERVAL_SECONDS))
+            await committer.wait_for_first_commit(MAX_TURN_SECONDS)
+
+    await run_all(map(take_turn, committers))
