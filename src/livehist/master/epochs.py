@@ -36,8 +36,8 @@ SAMPLE_BYTES_PER_SECOND = 6e6
 MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
 MAX_SAMPLE_DUTY_CYCLE = 1 / 3  # A sample that arrives this much faster than that rate assumes is followed sooner.
 MAX_SAMPLE_INTERVAL_SECONDS = 3.5  # Keeps the gap between views under 5 s.
-FAILOVER_SAMPLE_INTERVAL_SECONDS = 1.5  # Keeps it so across a failover, while all samples stay within the next rate.
-FAILOVER_SAMPLE_BYTES_PER_SECOND = 45e6
+# These intervals keep it so across a failover. Each applies while all samples stay within its bytes per second.
+FAILOVER_SAMPLE_LIMITS = ((1.5, 45e6), (2.0, 110e6))
 MAX_SAMPLES_PER_SECOND = 50  # Of all jobs.
 
 
@@ -267,6 +267,6 @@ def space_epochs(schedules: Collection[FlushSchedule]) -> None:
 def shorten_sample_intervals(schedules: Collection[FlushSchedule]) -> None:
     """Leave time for a change of the leader between two views, as far as the links have spare capacity."""
     total_bytes = sum(schedule.sample_bytes for schedule in schedules if schedule.is_watched)
-    interval = max(FAILOVER_SAMPLE_INTERVAL_SECONDS, total_bytes / FAILOVER_SAMPLE_BYTES_PER_SECOND)
+    interval = min(max(seconds, total_bytes / rate) for seconds, rate in FAILOVER_SAMPLE_LIMITS)
     for schedule in schedules:
         schedule.max_sample_interval = min(interval, MAX_SAMPLE_INTERVAL_SECONDS)

@@ -60,7 +60,7 @@ class Committer:
         self.job = job
         self.backlog_bytes = 0
         self.is_suspended = False
-        self.is_deferred = False  # Until `resume_commits`, unless the query ends first.
+        self.is_deferred = False  # It needs no samples, and does not start unless the query ends.
         self._has_committed = asyncio.Event()
         self._machine = machine
         self._queue = queue
@@ -115,10 +115,11 @@ class Committer:
         self.is_deferred = False
         self._wakeup.set()
 
-    async def wait_for_first_commit(self, timeout: float) -> None:
+    async def wait_for_first_commit(self, timeout: float) -> bool:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 await self._has_committed.wait()
+        return self._has_committed.is_set()
 
     def request_end(self, command: EndQuery, commit: Commit | None = None) -> None:
         """The first command wins, unless `replaces_request`. `commit` is that of the client's request."""

@@ -10,7 +10,7 @@ from livehist.master.queries.committer import Committer
 from livehist.storage.blobs.names import sum_blob_bytes
 from livehist.tasks import MIN_BULK_BYTES, run_all
 
-MAX_CONCURRENT_TURNS = 7  # From a sample's order to its commit, a link has time for six totals.
+MAX_CONCURRENT_TURNS = 9  # From a sample's order to its commit, a link has time for about seven totals.
 MAX_TURN_SECONDS = 2.0  # The sites may have no outputs of the query.
 START_BYTES_PER_SECOND = 160e6  # Turns start at least this far apart, so that they also end in their order.
 MAX_START_INTERVAL_SECONDS = 0.2
@@ -32,15 +32,19 @@ def defer_large_queries(committers: Collection[Committer]) -> list[Committer]:
 
 
 async def resume_in_turns(committers: list[Committer]) -> None:
-    """A turn lasts until the query's first commit."""
+    """A turn lasts until the query's first commit. No query gets a second sample before the last turn has begun."""
     permits, start_lock = asyncio.Semaphore(MAX_CONCURRENT_TURNS), asyncio.Lock()
+    waiting = set(committers)
 
     async def take_turn(committer: Committer) -> None:
         async with permits:
             async with start_lock:
-                committer.resume_commits()
+                waiting.remove(committer)
+                for item in [committer] if waiting else committers:
+                    item.resume_commits()
                 start_seconds = sum_blob_bytes(committer.query.state.blobs) / START_BYTES_PER_SECOND
                 await asyncio.sleep(min(start_seconds, MAX_START_INTERVAL_SECONDS))
-            await committer.wait_for_first_commit(MAX_TURN_SECONDS)
+            has_committed = await committer.wait_for_first_commit(MAX_TURN_SECONDS)
+            committer.is_deferred = has_committed and bool(waiting)
 
     await run_all(map(take_turn, committers))
