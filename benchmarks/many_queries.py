@@ -68,7 +68,7 @@ def sample_ages(client, arguments):
     while time.monotonic() < deadline:
         time.sleep(AGE_SAMPLE_SECONDS)
         requested_at, infos = time.time(), client.list_queries(arguments.queries)
-        ages += [max(0.0, requested_at - info.committed_at) for info in infos]
+        ages.append([max(0.0, requested_at - info.committed_at) for info in infos])
     return ages
 
 
@@ -88,9 +88,11 @@ def main():
         print(f"submitting: {seconds:.1f} s, and {1000 * cpu_seconds / arguments.queries:.1f} ms of the leader's each")
         time.sleep(arguments.warm_up_seconds)
         leader.cpu_percent()
-        median, p95, maximum = np.percentile(sample_ages(fleet.client, arguments), [50, 95, 100])
+        ages = sample_ages(fleet.client, arguments)
+        median, p99 = np.percentile(np.concatenate(ages), [50, 99])
+        maxima = " ".join(f"{max(sample):.1f}" for sample in ages)
         busy_slot_count = sum(site.busy_slot_count for site in fleet.client.get_cluster_status().sites)
-        print(f"age of views: median {median:.1f} s, p95 {p95:.1f} s, maximum {maximum:.1f} s")
+        print(f"age of views: median {median:.1f} s, p99 {p99:.1f} s; each sample's maximum: {maxima}")
         print(f"leader CPU {leader.cpu_percent():.0f}%; {busy_slot_count} busy slots")
         seconds, cpu_seconds = time_phase(barrier, leader)
         print(f"stopping: {seconds:.1f} s, and {1000 * cpu_seconds / arguments.queries:.1f} ms of the leader's each")

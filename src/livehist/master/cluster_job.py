@@ -22,7 +22,7 @@ from livehist.scheduling.job import PlannedJob
 from livehist.scheduling.replicas import ReplicaBalancer
 
 MAX_WEIGHTED_CHUNKS = 100_000  # The next ones in index order, which bounds the search for costly files.
-MAX_UNSAMPLED_SECONDS = 9.0
+MAX_UNSAMPLED_SECONDS = 7.0
 MAX_CACHED_RECORD_BYTES = 1000  # Larger records consist of cluster boundaries, which a site does not need.
 
 _EMPTY_PLAN = ChunkPlan({})
