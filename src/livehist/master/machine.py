@@ -17,7 +17,6 @@ from livehist.control.parent import Child, Parent
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.epochs import FlushSchedule
 from livehist.master.job_queues import JobQueues
-from livehist.master.late_turns import LateTurns
 from livehist.master.skipped_chunks import EARLY_END_REASON, is_mostly_skipped
 from livehist.master.startup_errors import StartupErrors
 from livehist.master.topology import MemberChange, Topology
@@ -95,7 +94,6 @@ class MasterMachine(Parent[ClusterJob]):
         self._planner: Planner[ClusterJob] = Planner(is_cross_site=True)
         self._balancing_budget = BalancingBudget()
         self._grants = GrantSizer()
-        self._late_turns = LateTurns()
         self._rotations: defaultdict[str, RootRotation] = defaultdict(RootRotation)  # By site.
         self._chunk_caches: dict[str, ChunkCacheMirror] = {}  # By site.
         self._queues = JobQueues()
@@ -170,7 +168,6 @@ class MasterMachine(Parent[ClusterJob]):
             return False
         self.jobs[job_id].deliveries.record_delivery(sender)
         self.jobs[job_id].delivered_at = self._ticked_at
-        self._late_turns.remove_job(self.jobs[job_id])
         self.flush_schedules[job_id].record_batch(sender, self._ticked_at)
         return True
 
@@ -201,7 +198,6 @@ class MasterMachine(Parent[ClusterJob]):
         self._start_due_jobs(now)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         self._grants.update_shares(self.children, self.jobs.values(), now)
-        self._late_turns.update_jobs(self.jobs.values(), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
             self.review_job(job, now)
         silent_sites = {name for name, site in self.children.items() if not site.is_responsive(now)}
@@ -260,7 +256,7 @@ class MasterMachine(Parent[ClusterJob]):
                 self._send_flush_orders(job.spec.id)
 
     def _get_child_priority(self, job: ClusterJob) -> float:
-        return self._late_turns.compute_site_priority(job)
+        return job.site_priority
 
     def _send_flush_orders(self, job_id: str) -> None:
         for name in self.flush_schedules[job_id].take_sites_to_notify():
