@@ -157,6 +157,8 @@ class MasterMachine(Parent[ClusterJob]):
         if job := self.jobs.get(job_id):
             del self.flush_schedules[job_id]
             self._planner.remove_job(job)
+            for rotation in self._rotations.values():
+                rotation.end_turn(job)
             self._record_input_size(job)
             self._job_counts[job.spec.user] -= 1
             if not self._job_counts[job.spec.user]:
@@ -400,6 +402,7 @@ class MasterMachine(Parent[ClusterJob]):
         )
         is_concentrated = is_crowded(site, len(self._job_counts)) and not stored.issubset(chunks)
         if is_concentrated and (local_count := chunks.intersection_cardinality(local)):
+            self._end_finished_turns(job)
             rotation = self._rotations[site.name]
             chunks = (chunks - local) | rotation.select_chunks(
                 job, site, availability.usable_by_replica, stored, local_count
@@ -407,6 +410,11 @@ class MasterMachine(Parent[ClusterJob]):
         if chunks:
             self._grants.record_grant(job, site, len(chunks), now)
             self._send_grant(job, site, chunks, is_concentrated=is_concentrated)
+
+    def _end_finished_turns(self, job: ClusterJob) -> None:
+        for name, rotation in self._rotations.items():
+            if not job.is_working(name):
+                rotation.end_turn(job)
 
     def _send_grant(
         self, job: ClusterJob, site: Child, chunks: BitMap, is_speculative: bool = False, is_concentrated: bool = False

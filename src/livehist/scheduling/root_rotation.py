@@ -5,6 +5,7 @@ workers at a time. Its window then fills whole packets for those, instead of giv
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 
 from pyroaring import BitMap
@@ -24,11 +25,20 @@ def is_crowded(site: Child, user_count: int) -> bool:
 
 
 class RootRotation:
-    """All jobs of one site take its storage roots in one order, so that each root is supplied equally often."""
+    """All jobs of one site take its storage roots in one order, so that each root is supplied equally often.
+
+    Turns go to the roots with the fewest chunks in unfinished turns, since a job waits for all chunks of its turn.
+    """
 
     def __init__(self) -> None:
         self._grant_numbers: dict[str, int] = {}  # By root: that of its last packet.
         self._grant_count = 0
+        self._turns: dict[PlannedJob, Counter[str]] = {}  # Each has its chunk counts by root.
+        self._turn_loads = Counter[str]()  # Their sums.
+
+    def end_turn(self, job: PlannedJob) -> None:
+        if turn := self._turns.pop(job, None):
+            self._turn_loads.subtract(turn)
 
     def select_chunks(
         self, job: PlannedJob, site: Child, chunks_by_root: Mapping[str, BitMap], assignable: BitMap, count: int
@@ -40,12 +50,16 @@ class RootRotation:
         packet_length = math.ceil(site.slot_count * chunks_per_slot / max(1, len(roots)))
         remaining, selected = assignable[: max(count, MAX_LEAD_PACKETS * site.slot_count * chunks_per_slot)], BitMap()
         min_length = min(packet_length, len(remaining) // max(1, len(roots)), count) // 2
-        for root in sorted(roots, key=lambda root: (self._grant_numbers.get(root, 0), root)):
+        loads, turn = self._turn_loads if job.has_turn else {}, self._turns.setdefault(job, Counter())
+        for root in sorted(roots, key=lambda root: (loads.get(root, 0), self._grant_numbers.get(root, 0), root)):
             if selected and count - len(selected) <= min_length:
                 return selected
             if len(chunks := remaining & chunks_by_root[root]) > min_length:
                 length = min(packet_length, count - len(selected) + min_length)
                 selected |= (chunks := chunks[:length] if len(chunks) > length else chunks)
                 remaining -= chunks
+                if job.has_turn:
+                    turn[root] += len(chunks)
+                    self._turn_loads[root] += len(chunks)
                 self._grant_numbers[root] = self._grant_count = self._grant_count + 1
         return selected | remaining[: count - len(selected)] if len(selected) < count else selected
