@@ -82,6 +82,11 @@ MAJORITY_LIMITS = {
     "livehist.storage.blobs.replication.SMALL_BLOB_BYTES": 100,
     "livehist.storage.blobs.replication.MAX_UNCONTENDED_WRITES": 0,
 }
+# With these, a new leader resumes the views of all queries one after the other.
+TAKEOVER_LIMITS = {
+    "livehist.master.queries.takeover_queue.MIN_BULK_BYTES": 1,
+    "livehist.master.queries.takeover_queue.MAX_CONCURRENT_TURNS": 1,
+}
 
 
 @dataclass
@@ -160,6 +165,8 @@ class Scenario:
             self.limits |= MAJORITY_LIMITS
         if seed % INLINE_SEED_PERIOD:
             self.limits["livehist.master.queries.stored_query.MAX_INLINE_TOTAL_BYTES"] = 0
+        if seed % INLINE_SEED_PERIOD == 1:
+            self.limits |= TAKEOVER_LIMITS
         self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
 
     def _assign_memory(self):

@@ -70,6 +70,18 @@ def test_jobs_at_a_crowded_site_take_whole_packets_from_the_roots_in_turn():
     assert sorted(granted_roots) == sorted(ROOTS)
 
 
+def test_turn_goes_to_the_root_whose_turn_has_ended():
+    def grant_turn(job):
+        job.has_turn = True
+        grant = rotation.select_chunks(job, site, job.plan.chunks_by_replica, job.plan.all_chunks, 20)
+        return [root for root in ROOTS if grant.intersect(job.plan.chunks_by_replica[root])]
+
+    site, rotation, (*jobs, last_job) = attach_site(200).children["a"], RootRotation(), build_jobs(21, 400, 1.0)
+    roots_by_job = {job: grant_turn(job) for job in jobs}
+    rotation.end_turn(jobs[7])
+    assert grant_turn(last_job) == roots_by_job[jobs[7]]
+
+
 def start_jobs_at_six_sites(job_count, chunk_count, slot_count, chunk_seconds):
     """Return the jobs, and the number of chunks that each has at each site."""
     machine, names = MasterMachine("master", 1, list("abcdef")), "abcdef"

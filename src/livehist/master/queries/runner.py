@@ -113,7 +113,8 @@ class QueryRunner:
                 self.admission.enqueue_query(query)
         running = [query for query in queries if query.status is Status.RUNNING and await self._check_metadata(query)]
         committers = list(map(self._add_job, running))
-        self._tasks.spawn(resume_in_turns(defer_large_queries(committers)))
+        if len(self._table.blobs.replicas) > 1:
+            self._tasks.spawn(resume_in_turns(defer_large_queries(committers)))
         for committer in committers:
             self._tasks.spawn(self._run_job(committer))
 
