@@ -39,4 +39,4 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | Busy workers' spare executors may have raised the kernel's share from 17 to 28%. | One overloaded run on 480 workers, without a profile |
 | `test_corrections_are_loaded_once` failed in one of two runs of its directory, and passed four times with only its file. | Its message was not kept. |
-| The simulator's determinism test failed a few times around d7350990, where one sub-master's report differed. | 96 later processes gave equal digests. The cause was not found. |
+| The simulator's determinism test failed a few times around d7350990, where one sub-master's report differed. | It failed again with equal digests and other counts. Over 100 other processes and 420 repeated seeds, also with other collector thresholds, were equal. Probably the tree changed while the test ran, since it compares loaded code with new processes: a commit that only adds a count arrived in those minutes. |
