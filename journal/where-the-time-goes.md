@@ -325,3 +325,30 @@ below the query's limit of 3.0 s.
 7. On 60 workers: do the changes that follow from the sixth question hold there?
 8. On 480 workers: does the skim of 16,000 files complete under faults and traffic, and do the other rows meet their targets? The leader's load, the sites' imbalance and
    rounds of 80 workers do not show on fewer.
+
+## a0177ffa: 60 workers
+
+`benchmarks.deployment` set this cluster up in four minutes. The leader happened to be at the second site, 40 ms from the clients. The bare loop ran at 429 MB/s per core. **Every checked view, result and skim was right.**
+Limits are counted as before, and the shares are those of the last run of each row.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A skim that reads a quarter and writes 2% of the events | 134 | 39; 3.4 | 90.4, 92.6, 93.2 | 46, 18, 0, 8, 3, 25% | No tail, but publication took 41 s. |
+| The same; three workers lose power at 18, the leader at 28, and a site is cut off from 42 to 62 | 154 | 39; 3.9 | 97.5, 109.2, 110.1 | From 32 on: 40, 14, 0, 7, 2, 37% | The groups of the dead workers; publication took 43 s. |
+| Three cached columns | 1.54, 1.00, 0.96 | 0.29; 3.3 | 0.24, 0.53, 0.73 | 60, 15, 0, 16, 1, 9% | The site with the most data |
+| 22 MB | 6.5, 5.0, 4.9 | 3.0; 1.6 | 2.8, 3.2, 3.6 | 49, 14, 0, 16, 4, 17% | Slower machines. The round took 0.8 s more, the commit 0.2 and the client 0.1. |
+| Combinatorics | 8.3, 5.2, 5.3 | 2.2; 2.4 | 3.3, 4.9, 5.0 | 46, 11, 0, 8, 3, 32% | That site, and chunks of 3 s |
+
+**The skim completes under faults.** Its 1,676,000 rows were right in each source file. Of 10,005 calls, five were repeated and none had been saved, and no view lost coverage. Its executors were idle between runs for a
+fifth of the time, probably while each part was copied to another site. During publication, which combined 8,000 parts into 125 files, the workers were mostly idle and the leader used a quarter of a core.
+
+| Open traffic, 270 queries | Complete | Trials: median, p95 | Scans | Burst, median | Longest gap | Computing, kernel, sending, stolen, waiting |
+| --- | --- | --- | --- | --- | --- | --- |
+| Normal | All that were not cancelled | 0.61, 2.9 | 1.2, 3.3 | 17.3 | 4.5 | 25, 16, 11, 4, 44% |
+| A real-time process takes 85% of the busiest sole holder's core | **169** | 1.14, **128** | Over half unfinished | Unfinished | 167 | 25, 30, 14, 4, 28% |
+
+- **Most of a typical trial is round trips.** At the leader, its chunks had ended at 0.26 s and its commit at 0.38 s. The other 0.23 s precede the submission's arrival or follow the commit. The 0.44 s of d38844b7 may thus have had
+  the leader at the clients' site, which was not recorded. The suspected busy spares do not show in `perf`, and page faults are 6% of a worker's busy time. A daemon uses 43% as much CPU time as its executors.
+- **The trials' p95 is their 22 MB results,** which took 1.3 to 4.5 s.
+- **The first mitigation of the slow holder removed the duplicates, but not the collapse.** Only 715 calls ran on its 59 unreplicated files, 688 of them distinct. But five different workers fetched the median file, so their caches
+  hardly helped, and its daemon spent more on control messages than on reads. Profilers ran on it for 70 s, and another machine's kernel hung from 163 s on, so this run overstates the collapse.
