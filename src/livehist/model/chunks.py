@@ -4,10 +4,9 @@ import array
 import bisect
 import contextlib
 import copy
-import functools
 import itertools
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from operator import itemgetter
 from typing import Any, Self
@@ -334,7 +333,7 @@ class ChunkPlan:
         """Infinite if some files have friends or selected entries, of which a chunk needs only a part."""
         if any((table.flags & (HAS_ENTRIES | HAS_FRIENDS)).any() for table in self._tables):
             return math.inf
-        return sum(len(table.stored.records) for table in self._tables) / max(1, sum(map(len, self._tables)))
+        return sum(table.record_byte_count for table in self._tables) / max(1, sum(map(len, self._tables)))
 
     @cached_property
     def _name_hashes(self) -> NDArray[np.uint64]:
@@ -401,7 +400,7 @@ class ChunkPlan:
         file_indexes, starts, stops = self._rows[selection, :3].T
         numbers = self._dataset_numbers[selection]
         _, first_chunks, positions = np.unique(numbers * np.int64(1 << 32) + file_indexes, True, True)
-        tables = map(self._tables.__getitem__, numbers[first_chunks].tolist())
+        groups = self._group_by_table(numbers[first_chunks], file_indexes[first_chunks])
         return PlanSlice(
             indexes,
             self._ranks[selection].tolist(),
@@ -409,10 +408,16 @@ class ChunkPlan:
             stops.tolist(),
             self._flags[selection].tolist(),
             positions.tolist(),
-            join_records(list(map(FileTable.get_record, tables, file_indexes[first_chunks].tolist()))),
+            join_records([record for table, group in groups for record in table.read_records(group)]),
             numbers.tolist(),
             {number: self._datasets[number] for number in set(numbers.tolist())},
         )
+
+    def _group_by_table(self, numbers: NDArray[Any], file_indexes: Integers) -> Iterator[tuple[FileTable, list[int]]]:
+        """Yield each run of equal data set `numbers`."""
+        limits = [*np.flatnonzero(np.diff(numbers.astype(np.int64), prepend=-1)).tolist(), len(numbers)]
+        for start, stop in itertools.pairwise(limits):
+            yield self._tables[numbers[start]], file_indexes[start:stop].tolist()
 
     def build_chunks(self, indexes: BitMap) -> list[Chunk]:
         if select_subchunks(indexes):
@@ -445,10 +450,14 @@ class ChunkPlan:
         rows = self._select_rows(coverage := merge_halves(coverage))
         indexes = to_array(coverage) & PLAN_INDEX_MASK
         order = np.lexsort((rows[:, 1], self._ranks[indexes]))
-        decode_file = functools.lru_cache(1)(FileTable.decode_file)
-        columns = self._dataset_numbers[indexes[order]].tolist(), *rows[order, :3].T.tolist()
-        for number, file_index, chunk_start, chunk_stop in zip(*columns, strict=True):
-            dataset, file = self._datasets[number].name, decode_file(self._tables[number], file_index)
+        numbers, rows = self._dataset_numbers[indexes[order]], rows[order]
+        is_first = np.diff(numbers * np.int64(1 << 32) + rows[:, 0], prepend=-1) != 0
+        groups = self._group_by_table(numbers[is_first], rows[is_first, 0])
+        files = itertools.chain.from_iterable(itertools.starmap(FileTable.iter_files, groups))
+        columns = numbers.tolist(), is_first.tolist(), *rows[:, 1:3].T.tolist()
+        for number, is_new_file, chunk_start, chunk_stop in zip(*columns, strict=True):
+            if is_new_file:
+                dataset, file = self._datasets[number].name, next(files)
             for name, start, stop in _list_named_ranges(file, chunk_start, chunk_stop):
                 is_adjacent = ranges and ranges[-1][3] == start and ranges[-1][:2] == (dataset, name)
                 ranges.append((dataset, name, ranges.pop()[2] if is_adjacent else start, stop))

@@ -11,24 +11,32 @@ from typing import Any, Self
 
 import msgspec
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from livehist.model.entries import NO_ENTRIES, SharedFiles, count_selected_events, find_shared_files
 from livehist.model.files import FileRecord
 from livehist.model.partitions import PartitionTypes, infer_partition_types
 
-MANIFEST_FORMAT_VERSION = 2
+MANIFEST_FORMAT_VERSION = 3
+UNCOMPRESSED_FORMAT_VERSION = 2  # A small manifest keeps it, and so its bytes.
+MIN_COMPRESSED_FILE_COUNT = 100_000
+DICTIONARY_BYTES = 2048
+DICTIONARY_SAMPLE_COUNT = 2000
+MAX_SAMPLE_BYTES = 1000
+MAX_BATCH_LENGTH = 2000  # Of the records in one call of zstandard.
 HAS_ENTRIES, HAS_NO_ENTRIES, HAS_FRIENDS = 1, 2, 4  # The bits of `flags`. See `FileRecord.entries` and `NO_ENTRIES`.
 _COLUMNS = np.dtype([("name_hash", "<u8"), ("entry_count", "<i8"), ("fingerprint_hash", "<u4"), ("flags", "u1")])
 _RECORD_DECODER = msgspec.msgpack.Decoder(FileRecord)
 _LIST_DECODER = msgspec.msgpack.Decoder(list[FileRecord])
 
 
-class StoredManifest(msgspec.Struct, kw_only=True):
+class StoredManifest(msgspec.Struct, kw_only=True, omit_defaults=True):
     """`columns` has one row of `_COLUMNS` per file. Offsets have one more item, and ascend from 0.
 
     `record_offsets` delimit each encoded `FileRecord` in `records`. `replica_offsets` delimit each file's part of
     `replica_ids`, which index `replicas`. `event_count` counts only selected entries.
+    With a `dictionary`, each record is a zstd frame, and `uncompressed_bytes` is the size of all before that.
     """
 
     format_version: int
@@ -41,6 +49,8 @@ class StoredManifest(msgspec.Struct, kw_only=True):
     event_count: int
     partition_types: PartitionTypes
     has_credentials: bool
+    dictionary: bytes = b""
+    uncompressed_bytes: int = 0
 
 
 class FileTable:
@@ -70,7 +80,7 @@ class FileTable:
         replica_ids = [ids.setdefault(replica, len(ids)) for file in files for replica in file.replicas]
         replica_offsets = itertools.accumulate((len(file.replicas) for file in files), initial=0)
         stored = StoredManifest(
-            format_version=MANIFEST_FORMAT_VERSION,
+            format_version=UNCOMPRESSED_FORMAT_VERSION,
             columns=_to_buffer(map(_build_row, files), _COLUMNS),
             record_offsets=_to_buffer(record_offsets, "<i8"),
             records=memoryview(records),
@@ -87,17 +97,27 @@ class FileTable:
         return len(self.flags)
 
     def __iter__(self) -> Iterator[FileRecord]:
-        return map(self.decode_file, range(len(self)))
+        return self.iter_files(range(len(self)))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return FileTable.from_ordered_files, (list(self),)
 
-    def get_record(self, index: int) -> memoryview:
-        """Return the encoded `FileRecord`."""
-        return self.stored.records[self._record_offsets[index] : self._record_offsets[index + 1]]
+    @property
+    def record_byte_count(self) -> int:
+        return self.stored.uncompressed_bytes or len(self.stored.records)
 
-    def decode_file(self, index: int) -> FileRecord:
-        return _RECORD_DECODER.decode(self.get_record(index))
+    def read_records(self, indexes: Sequence[int]) -> list[memoryview]:
+        """Return the encoded `FileRecord`s. One call decompresses all, since each releases the GIL."""
+        records, offsets = self.stored.records, self._record_offsets
+        items = [records[offsets[index] : offsets[index + 1]] for index in indexes]
+        if not (items and self.stored.dictionary):
+            return items
+        decompressor = zstandard.ZstdDecompressor(zstandard.ZstdCompressionDict(self.stored.dictionary))
+        return _list_segments(decompressor.multi_decompress_to_buffer([*items]))
+
+    def iter_files(self, indexes: Sequence[int]) -> Iterator[FileRecord]:
+        for start in range(0, len(indexes), MAX_BATCH_LENGTH):
+            yield from map(_RECORD_DECODER.decode, self.read_records(indexes[start : start + MAX_BATCH_LENGTH]))
 
     def select_replicas(self, indexes: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.uint32]]:
         """Return how many replicas each of the files `indexes` has, and all their indexes in `stored.replicas`."""
@@ -106,7 +126,35 @@ class FileTable:
         return counts, self._replica_ids[(starts - counts.cumsum() + counts).repeat(counts) + np.arange(counts.sum())]
 
     def encode(self) -> bytes:
-        return msgspec.msgpack.encode(self.stored)
+        is_compressed = len(self) >= MIN_COMPRESSED_FILE_COUNT and not self.stored.dictionary
+        return msgspec.msgpack.encode(self._compress_records() if is_compressed else self.stored)
+
+    def _compress_records(self) -> StoredManifest:
+        """A plan visits its files in shuffled order, so each record has its own frame."""
+        indexes, records, lengths = range(len(self)), bytearray(), [0]
+        samples = self.read_records(indexes[:: max(1, len(self) // DICTIONARY_SAMPLE_COUNT)])
+        dictionary = zstandard.train_dictionary(
+            DICTIONARY_BYTES, [bytes(sample[:MAX_SAMPLE_BYTES]) for sample in samples], k=200, d=8, level=1
+        )
+        dictionary.precompute_compress(level=1)
+        compressor = zstandard.ZstdCompressor(dict_data=dictionary, write_dict_id=False)
+        for start in indexes[::MAX_BATCH_LENGTH]:
+            batch = self.read_records(indexes[start : start + MAX_BATCH_LENGTH])
+            frames = _list_segments(compressor.multi_compress_to_buffer([*batch]))
+            records += b"".join(frames)
+            lengths += map(len, frames)
+        return msgspec.structs.replace(
+            self.stored,
+            format_version=MANIFEST_FORMAT_VERSION,
+            record_offsets=_to_buffer(itertools.accumulate(lengths), "<i8"),
+            records=memoryview(records),
+            dictionary=dictionary.as_bytes(),
+            uncompressed_bytes=len(self.stored.records),
+        )
+
+
+def _list_segments(segments: Any) -> list[memoryview]:
+    return [memoryview(segments[index]) for index in range(len(segments))]
 
 
 def join_records(records: list[memoryview]) -> bytes:
@@ -142,7 +190,7 @@ def find_shared_table_files(tables: dict[str, FileTable]) -> SharedFiles:
     masks = np.split(is_shared, np.cumsum(list(map(len, tables.values())))[:-1])
     return find_shared_files(
         {
-            name: list(map(table.decode_file, np.flatnonzero(mask).tolist()))
+            name: list(table.iter_files(np.flatnonzero(mask).tolist()))
             for (name, table), mask in zip(tables.items(), masks, strict=True)
         }
     )

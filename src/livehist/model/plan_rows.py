@@ -90,8 +90,7 @@ def check_chunk_count(chunk_count: int, chunk_size: int) -> None:
 def _split_files(table: FileTable, event_counts: Integers, chunk_size: int, has_fixed_chunks: bool) -> Integers:
     """Return a row (index in `table`, start, stop) for each chunk, in sequential order."""
 
-    def iter_rows(file_index: int, event_count: int) -> Iterator[tuple[int, int, int]]:
-        file = table.decode_file(file_index)
+    def iter_rows(file: FileRecord, file_index: int, event_count: int) -> Iterator[tuple[int, int, int]]:
         for start, stop in (
             itertools.pairwise(file.cluster_boundaries) if has_fixed_chunks else split_file(file, chunk_size)
         ):
@@ -103,7 +102,8 @@ def _split_files(table: FileTable, event_counts: Integers, chunk_size: int, has_
     indexes = np.flatnonzero(event_counts)
     rows = np.column_stack([indexes, np.zeros_like(indexes), event_counts[indexes]])
     if (is_split := (table.entry_counts[indexes] > chunk_size) | has_fixed_chunks).any():
-        parts = itertools.chain.from_iterable(map(iter_rows, *rows[is_split, ::2].T.tolist()))
+        file_indexes, stops = rows[is_split, ::2].T.tolist()
+        parts = itertools.chain.from_iterable(map(iter_rows, table.iter_files(file_indexes), file_indexes, stops))
         values = np.fromiter(itertools.chain.from_iterable(itertools.islice(parts, MAX_CHUNK_COUNT + 1)), np.int64)
         rows = np.concatenate([rows[~is_split], values.reshape(-1, 3)])
         rows = rows[np.argsort(rows[:, 0], kind="stable")]
@@ -131,8 +131,8 @@ def apply_selections(rows: Integers, table: FileTable) -> Integers:
     """Append each chunk's event count to its row. Narrow chunks to their selected entries, and drop the empty ones."""
     rows = np.column_stack([rows, rows[:, 2] - rows[:, 1]])
     file_indexes = np.unique(rows[table.flags[rows[:, 0]] & HAS_ENTRIES > 0, 0]).tolist()
-    for file_index in file_indexes:
-        entries = list_entries(table.decode_file(file_index).entries, 0, MAX_ENTRY_COUNT)
+    for file_index, file in zip(file_indexes, table.iter_files(file_indexes), strict=True):
+        entries = list_entries(file.entries, 0, MAX_ENTRY_COUNT)
         file_rows = rows[slice(*(bisect.bisect_left(rows[:, 0], value) for value in (file_index, file_index + 1)))]
         first, end = entries.searchsorted(file_rows[:, 1:3]).T
         file_rows[:, 1:] = np.column_stack([entries.take(first, mode="clip"), entries[end - 1] + 1, end - first])
@@ -142,7 +142,7 @@ def apply_selections(rows: Integers, table: FileTable) -> Integers:
 def _decode_used_files(table: FileTable, rows: Integers) -> list[FileRecord]:
     """Return the files of `rows` in their order, and make `rows` index that list."""
     is_first = np.diff(rows[:, 0], prepend=-1) != 0
-    files = list(map(table.decode_file, rows[is_first, 0].tolist()))
+    files = list(table.iter_files(rows[is_first, 0].tolist()))
     rows[:, 0] = is_first.cumsum() - 1
     return files
 

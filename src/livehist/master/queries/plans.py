@@ -12,10 +12,13 @@ from livehist.model.chunks import ChunkPlan
 from livehist.model.file_table import FileTable
 from livehist.model.plans import PlanKey
 from livehist.storage.blobs.replication import ReplicatedBlobStore
+from livehist.system.linux import libc
 from livehist.tasks import run_gil_bound
 
 MAX_RECENT_CHUNKS = 500_000
 MAX_INLINE_CHUNKS = 500
+MIN_TRIMMED_FILE_COUNT = 200_000  # The temporary arrays of such a plan are larger than the plan.
+TRIM_DELAY_SECONDS = 1.0  # Its job has started by then.
 
 
 class PlanCache:
@@ -37,6 +40,9 @@ class PlanCache:
                 manifests = [await load_table(blob) for blob in key.manifest_blobs]
                 is_small = _has_few_chunks(manifests, key.chunk_size)
                 plan = _build_plan(key, manifests) if is_small else await run_gil_bound(_build_plan, key, manifests)
+                if sum(map(len, manifests)) >= MIN_TRIMMED_FILE_COUNT:
+                    loop = asyncio.get_running_loop()
+                    loop.call_later(TRIM_DELAY_SECONDS, loop.run_in_executor, None, libc.malloc_trim, 0)
             self._plans[key] = self._recent[key] = plan
             return plan
 
