@@ -1,12 +1,18 @@
 """Storage roots with `verifies_checksums`, whose files are registered without being hashed."""
 
+import itertools
 import os
 import shutil
+import tempfile
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
 
 import pytest
 
 import livehist
 from livehist.errors import IncompleteResultError, RegistrationError
+from livehist.events.backends import xrootd
+from livehist.events.backends.retries import QueueFullError, reports_full_queue
 from livehist.events.identity import get_checksum_scope, has_content_revision
 from tests.storage_servers import start_https_server, start_xrootd_server
 from tests.unit.catalog.test_deferred_hashing import VALUES, edit_in_place, write_large_file
@@ -88,3 +94,24 @@ def test_file_without_a_checksum_fails_by_name(client, web, monkeypatch):
     monkeypatch.setattr(web, "sends_digest", False)
     with pytest.raises(RegistrationError, match=r"no checksum of .*plain\.root.*verifies_checksums"):
         client.register_dataset("plain", "plain.root")
+
+
+def test_full_checksum_queue_is_reported_instead_of_awaited(require_program):
+    def read_checksum(name):
+        reports_full_queue.set(True)
+        return xrootd.read_checksum(server.url + name)
+
+    with tempfile.TemporaryDirectory() as name:
+        (directory := Path(name)).chmod(0o755)
+        program, flag = directory / "checksum.sh", directory / "flag"
+        program.write_text(f"#!/bin/sh\nwhile [ -d {directory} ] && [ ! -e {flag} ]; do sleep 0.05; done\necho 1f\n")
+        program.chmod(0o755)
+        config = f"xrootd.chksum max 1 adler32 {program}\n"  # The queue has three entries.
+        with start_xrootd_server(require_program, config) as server, ThreadPoolExecutor(5) as threads:
+            for name in "abcde":
+                (server.directory / name).touch()
+            futures = as_completed([threads.submit(read_checksum, name) for name in "abcde"])
+            errors = [type(future.exception()) for future in itertools.islice(futures, 2)]
+            flag.touch()
+            assert errors == [QueueFullError] * 2
+            assert [future.result() for future in futures] == [("adler32", "1f")] * 3

@@ -5,11 +5,10 @@ import bisect
 import contextlib
 import glob
 import itertools
-import math
 import posixpath
 import secrets
-from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Raw
@@ -31,6 +30,7 @@ from livehist.catalog.manifests import (
 )
 from livehist.catalog.recent_resolutions import FileStamps, collect_stamps
 from livehist.catalog.root_history import RootHistory
+from livehist.catalog.scan_batches import RootBatches
 from livehist.catalog.url_indexes import UrlCache
 from livehist.errors import RegistrationError, UnavailableError
 from livehist.events.wildcards import remove_escapes
@@ -39,7 +39,6 @@ from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
     Descriptions,
-    FileRequest,
     Listing,
     Outage,
     ScanBatch,
@@ -59,13 +58,8 @@ UNREACHABLE_TIMEOUT = 8.0
 RETRY_INTERVAL = 0.2
 OUTAGE_TIMEOUT = 60.0  # The default `unavailable_timeout` of a query.
 FIRST_OUTAGE_DELAY, MAX_OUTAGE_DELAY = 1.0, 8.0
-BACKGROUND_FILES_PER_SERVER = 4
-BATCHES_PER_SERVER = 2
 # A query with `max_events` opens this many further files under storage roots, in order to know the data set's size.
 MAX_NEEDLESS_FILE_COUNT = 100
-# A response for URLs under no storage root contains their indexes, which are taken to be large until one is known.
-MAX_BATCH_INDEX_BYTES = 128 << 20
-ASSUMED_INDEX_BYTES = 4 << 20
 
 _PROBE = ScanSite("probe")
 
@@ -196,7 +190,6 @@ class ClusterScan:
         self._site_by_root: dict[str, str] = {}
         self._forbidden_roots: set[str] = set()  # They are not scanned for `user`.
         self._further_replicas: set[tuple[str, str]] = set()  # (storage root, logical name)
-        self._max_index_bytes = 0
         self._accepts_mirrors = False  # See `StorageRoot.has_only_replicas`.
         self.user = ""  # Empty for a background scan.
         self.owner = ""  # Of the data set of a background scan, which uses that user's storage credential.
@@ -514,42 +507,27 @@ class ClusterScan:
         known_files = {**(url_cache.known_files if url_cache else {}), **(derived_files or {})}
         self.total_count += sum(len(files[root]) for root in listings)
 
-        queues = {root: deque(files[root]) for root in listings}
-        sites_by_root = {root: self._list_scanning_sites(root, listings[root]) for root in listings if queues[root]}
-
-        def iter_new_batches(root: str, batch_counts: Counter[tuple[str, int]]) -> Iterator[ScanBatch]:
-            """Give each server one batch before any gets another. The last files are divided evenly."""
-            listing, queue = listings[root], queues[root]
-            server_count, size = listing.server_count, listing.batch_size
-            if depth is ScanDepth.BACKGROUND_CONTENT:
-                size = BACKGROUND_FILES_PER_SERVER
-            if root == EXTERNAL_ROOT:
-                url_count = max(1, MAX_BATCH_INDEX_BYTES // (self._max_index_bytes or ASSUMED_INDEX_BYTES))
-                server_count = min(server_count, url_count)
-                size = min(size, url_count // server_count)
-            share_count = server_count * (1 + BATCHES_PER_SERVER * (len(sites_by_root[root]) - 1))
-            size = max(1, min(size, math.ceil(len(queue) / share_count)))
-            for count, server_index in itertools.product(range(BATCHES_PER_SERVER), range(server_count)):
-                if queue and batch_counts[root, server_index] == count:
-                    batch_counts[root, server_index] += 1
-                    batch = [queue.popleft() for _ in range(min(size, len(queue)))]
-                    requests = [FileRequest(*file, known_files.get(file)) for file in batch]
-                    yield ScanBatch(root, server_index, Raw(encode(requests)))
+        sites_by_root = {root: self._list_scanning_sites(root, listings[root]) for root in listings if files[root]}
+        batches_by_root = {
+            root: RootBatches(root, files[root], listings[root], depth, len(sites), known_files)
+            for root, sites in sites_by_root.items()
+        }
 
         async def describe_at_site(site: str) -> None:
             """A finished batch is replaced at once, so no server waits for a slower one."""
-            roots = [root for root, sites in sites_by_root.items() if site in sites]
-            batches: dict[str, ScanBatch] = {}
-            while batches or any(queues[root] for root in roots):
-                batch_counts = Counter((batch.root, batch.server_index) for batch in batches.values())
-                for root in filter(queues.get, roots):
-                    batches |= {secrets.token_hex(8): batch for batch in iter_new_batches(root, batch_counts)}
-                for root, result in await self._collect_batches(site, batches, depth):
-                    self._max_index_bytes = max([self._max_index_bytes, *map(len, result.indexes.values())])
+            roots = {root: item for root, item in batches_by_root.items() if site in sites_by_root[root]}
+            unfinished: dict[str, ScanBatch] = {}
+            while unfinished or any(item.queue for item in roots.values()):
+                unfinished_by_root = defaultdict(list)
+                for batch in unfinished.values():
+                    unfinished_by_root[batch.root].append(batch)
+                for root, item in roots.items():
+                    unfinished |= item.create_batches(unfinished_by_root[root]) if item.queue else {}
+                for batch, result in await self._collect_batches(site, unfinished, depth):
+                    roots[batch.root].finish_batch(batch, result)
                     if url_cache is not None:
                         await run_all(url_cache.add_index(*item) for item in result.indexes.items())
-                    descriptions[root].extend(replace(result, indexes={}, postponed=[]))
-                    queues[root].extendleft(reversed(result.postponed))
+                    descriptions[batch.root].extend(replace(result, indexes={}, postponed=[]))
                     self.described_count += len(result.files) + len(result.problems)
 
         await run_all(map(describe_at_site, dict.fromkeys(itertools.chain(*sites_by_root.values()))))
@@ -557,10 +535,10 @@ class ClusterScan:
 
     async def _collect_batches(
         self, site: str, batches: dict[str, ScanBatch], depth: ScanDepth
-    ) -> list[tuple[str, Descriptions]]:
-        """Wait until some of `batches` have finished. Remove those, and return each one's storage root and result."""
+    ) -> list[tuple[ScanBatch, Descriptions]]:
+        """Wait until some of `batches` have finished. Remove those, and return each with its result."""
         payload = await self._call_site(site, ScanSite("describe", depth=depth), encode(batches))
-        return [(batches.pop(key).root, item) for key, item in decode(payload, dict[str, Descriptions]).items()]
+        return [(batches.pop(key), item) for key, item in decode(payload, dict[str, Descriptions]).items()]
 
     def _list_scanning_sites(self, root: str, listing: Listing) -> list[str]:
         """Hashing a file stores its index at the site, which would otherwise hash it again at its first query."""

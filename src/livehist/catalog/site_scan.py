@@ -14,6 +14,7 @@ from livehist.errors import InvalidRequestError, LivehistError, ReadError, Regis
 from livehist.file_service.remote import call_with_probes
 from livehist.model.catalog_messages import (
     EXTERNAL_ROOT,
+    MIN_CHECKSUM_WINDOW,
     DescribeFiles,
     ListFiles,
     Listing,
@@ -58,7 +59,8 @@ async def _describe_batch(
     network: Network, message: ScanSite, batch: ScanBatch, servers: list[str]
 ) -> Buffer | LivehistError:
     """Return the encoded `Descriptions`, or the error for the request that collects them."""
-    index, request = batch.server_index % (len(servers) or 1), DescribeFiles(batch.root, message.depth, message.user)
+    index, may_refuse = batch.server_index % (len(servers) or 1), batch.window > MIN_CHECKSUM_WINDOW
+    request = DescribeFiles(batch.root, message.depth, message.user, batch.scan_count, may_refuse)
     try:
         return await _call_any_server(network, servers[index:] + servers[:index], request, bytes(batch.files))
     except LivehistError as error:

@@ -18,7 +18,7 @@ import msgspec
 
 from livehist.errors import InternalReadError, LivehistError, ReadError
 from livehist.events.backends.interface import FileHandle, get_backend
-from livehist.events.backends.retries import StorageOutageError
+from livehist.events.backends.retries import QueueFullError, StorageOutageError, reports_full_queue
 from livehist.events.files import scan_file
 from livehist.events.identity import compute_fingerprint, has_content_revision, is_hash_revision
 from livehist.events.index.file_index import INTERPRETATION_VERSION, FileIndex, build_empty_index
@@ -88,6 +88,7 @@ def _describe_file(task: DescribeTask) -> TaskResult:
     if is_derived_root(task.root.name):
         indexer = _reuse_stored_index(IndexStore(location, task.tree, index_directory), task.known_file)
     uses_checksum = task.root.verifies_checksums
+    reports_full_queue.set(task.may_refuse)
     file, stored = scan_file(location, task.name, task.tree, index_directory, task.depth, indexer, uses_checksum)
     is_reusable = not (is_url(location) or indexer or task.depth is ScanDepth.REPEATED_CONTENT)
     return TaskResult(file=file, stamp=stored.stamp if is_reusable else b"")
@@ -102,6 +103,8 @@ def run_task(task: ListTask | DescribeTask) -> TaskResult:
         # On Linux the nice value, which also sets the I/O priority, belongs to a thread. It cannot be lowered again.
         with ThreadPoolExecutor(1, initializer=os.nice, initargs=(_BACKGROUND_NICE_INCREMENT,)) as pool:
             return pool.submit(_describe_file, task).result()
+    except QueueFullError as error:
+        return TaskResult(error=str(error), is_refused=True)
     except StorageOutageError as error:
         return TaskResult(error=str(error), is_outage=True, has_answered=error.has_answered)
     except (LivehistError, OSError) as error:

@@ -34,6 +34,7 @@ class DescribeTask(Struct, tag=True):
     tree: str
     depth: ScanDepth
     known_file: FileRecord | None = None
+    may_refuse: bool = False  # See `DescribeFiles`.
 
 
 class TaskResult(Struct):
@@ -45,6 +46,7 @@ class TaskResult(Struct):
     stored_index: bytes = b""
     is_outage: bool = False  # See `StorageOutageError`.
     has_answered: bool = False
+    is_refused: bool = False
     stamp: bytes = b""  # Of a path. A scan of its header gives `file` for as long as it has this stamp.
 
 

@@ -98,15 +98,15 @@ class FileService:
         if request.user is not None:
             raise AuthenticationError("only nodes of the cluster may call the file service")
         match request.message:
-            case GetStoredIndex(root) as message:
-                return Reply(payload=[await asyncio.to_thread(load_stored_index, self._get_root(root), message)])
+            case GetStoredIndex(root) as lookup:
+                return Reply(payload=[await asyncio.to_thread(load_stored_index, self._get_root(root), lookup)])
             case ProbeFileService():
                 return Reply()
             case ListFiles(root, user):
                 return Reply(payload=[encode(await self._list_files(root, decode(request.payload, list[str]), user))])
-            case DescribeFiles(root, depth, user):
+            case DescribeFiles() as message:
                 files = decode(request.payload, list[FileRequest])
-                return Reply(payload=[encode(await self._describe_files(root, files, depth, user))])
+                return Reply(payload=[encode(await self._describe_files(message, files))])
             case GetCredential(requester) if self._user_processes is not None:
                 return Reply(CurrentCredential(await self._user_processes.credentials.get_credential(requester)))
             case ReadRanges() | ReadBlocks() | ReadIndex() | StreamExtents() as read:
@@ -160,9 +160,8 @@ class FileService:
             result.listing, batch_size=batch_size, supports_globs=supports_globs, verifies_checksums=is_verifying
         )
 
-    async def _describe_files(
-        self, root_name: str, files: list[FileRequest], depth: ScanDepth, user: str
-    ) -> Descriptions:
+    async def _describe_files(self, message: DescribeFiles, files: list[FileRequest]) -> Descriptions:
+        root_name, depth, user = message.root, message.depth, message.user
         root = self._get_scan_root(root_name, [file.name for file in files])
         origin = f" in storage root {root_name}" if root else ""
         descriptions, deadline = Descriptions(), get_time() + MAX_DESCRIBE_SECONDS
@@ -171,7 +170,9 @@ class FileService:
             return Descriptions(stamp_sum=sum_stamps(zip(names, stamps, strict=True)))
         if root is not None and depth is ScanDepth.HEADER:
             descriptions, files = await self._recent_scans.split_files(root, files, self._reads[root_name].queue)
-        tasks = [DescribeTask(root, name, tree, depth, known_file) for name, tree, known_file in files]
+        tasks = [
+            DescribeTask(root, name, tree, depth, known_file, message.may_refuse) for name, tree, known_file in files
+        ]
         remaining_tasks, scanners = iter(tasks), self._select_scanners(root, user)
 
         def add_result(task: DescribeTask, result: TaskResult) -> None:
@@ -193,20 +194,24 @@ class FileService:
         # A request queues only one task per process, so that concurrent registrations alternate.
         async def describe_remaining_files(root: StorageRoot) -> None:
             for task in remaining_tasks:
-                add_result(task, result := await scanners.run_task(task))
+                if (result := await scanners.run_task(task)).is_refused:
+                    descriptions.is_refused = True
+                    descriptions.postponed.append((task.name, task.tree))
+                    break
+                add_result(task, result)
                 self._recent_scans.record_scan(root, task.name, task.tree, result.stamp, result.file)
-                if get_time() > deadline:
+                if get_time() > deadline or descriptions.is_refused:
                     break
 
         async def describe_urls(shard: list[DescribeTask]) -> None:
             for task, result in zip(shard, await self._url_scanner.run_tasks(shard, user), strict=True):
                 add_result(task, result)
 
-        count = min(self._count_scanners(root), len(tasks))
+        count = min(message.scan_count or self._count_scanners(root), len(tasks))
         if root is None and depth < ScanDepth.CONTENT:
             count = min(count, math.ceil(len(tasks) / MAX_CONCURRENT_URL_SCANS))
         await run_all(
             describe_remaining_files(root) if root else describe_urls(tasks[index::count]) for index in range(count)
         )
-        descriptions.postponed = [(task.name, task.tree) for task in remaining_tasks] if root else []
+        descriptions.postponed += [(task.name, task.tree) for task in remaining_tasks] if root else []
         return descriptions

@@ -13,6 +13,8 @@ from livehist.model.message import Message
 EXTERNAL_ROOT = ""
 # The scan of a URL mostly waits for round trips.
 MAX_CONCURRENT_URL_SCANS = 16
+# By default, an XRootD server queues this many checksum queries, and tells each further one to wait for 30 s.
+MIN_CHECKSUM_WINDOW = 12
 
 
 class ScanDepth(enum.IntEnum):
@@ -67,11 +69,16 @@ class FileRequest(NamedTuple):
 
 
 class DescribeFiles(Message):
-    """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`."""
+    """To a file service. The payload is an encoded `list[FileRequest]`; the response's is `Descriptions`.
+
+    A positive `scan_count` limits its concurrent scans. With `may_refuse`, it ends once a checksum queue is full.
+    """
 
     root: str
     depth: ScanDepth = ScanDepth.HEADER
     user: str = ""
+    scan_count: int = 0
+    may_refuse: bool = False
 
 
 class Outage(Struct, frozen=True, array_like=True):
@@ -86,7 +93,8 @@ class Outage(Struct, frozen=True, array_like=True):
 class Descriptions(Struct):
     """Each requested file has either a record in `files` or a message that names it in `problems`.
 
-    A file service that runs out of time returns the (name, tree) of the others as `postponed`.
+    A file service that runs out of time returns the (name, tree) of the others as `postponed`. So does one whose
+    checksum query `is_refused` by its storage server.
     `stamp_sum` is from `sum_stamps`, unless the stamp of some file does not identify its record.
     """
 
@@ -96,6 +104,7 @@ class Descriptions(Struct):
     outages: list[Outage] = []  # Some of the `problems`.
     postponed: list[tuple[str, str]] = []
     stamp_sum: int | None = 0
+    is_refused: bool = False
 
     def extend(self, other: "Descriptions") -> None:
         self.files += other.files
@@ -175,11 +184,16 @@ class GetStoredIndex(Message):
 
 
 class ScanBatch(Struct, frozen=True, array_like=True):
-    """An encoded `list[FileRequest]` for the site's server of `root` at `server_index`, or the next that answers."""
+    """An encoded `list[FileRequest]` for the site's server of `root` at `server_index`, or the next that answers.
+
+    It has `scan_count` of its root's `window` of concurrent scans. Both are 0 without a limit.
+    """
 
     root: str
     server_index: int
     files: Raw
+    scan_count: int = 0
+    window: int = 0
 
 
 class ScanSite(Message):

@@ -1,6 +1,7 @@
 """The catalog and the sites' part of a scan in virtual time, against simulated file services."""
 
 import asyncio
+import math
 import secrets
 from collections import Counter, defaultdict
 
@@ -57,6 +58,7 @@ class SimulatedCluster:
         self.max_count_by_root = {}  # Of one request. Its other files are postponed.
         self.described_counts = Counter()
         self.slowdown_by_server = {}
+        self.checksum_queue_length = self.checksum_query_count = 0
         self.scanners = defaultdict(lambda: SiteScanner(self, TaskSet()))  # By site.
         self.server_locks = defaultdict(asyncio.Lock)
         self.metadata, self.blob_store = MemoryMetadataStore({}), MemoryBlobStore()
@@ -97,6 +99,17 @@ class SimulatedCluster:
             raise UnavailableError(f"{address} did not answer") from None
         return Response(Done(), content)
 
+    async def query_checksums(self, message, requests):
+        """One storage server answers its queued queries at once, and tells further ones to wait for 30 s."""
+        while self.checksum_query_count + message.scan_count > self.checksum_queue_length:
+            if message.may_refuse:
+                return Descriptions(postponed=[item[:2] for item in requests], is_refused=True)
+            await asyncio.sleep(30)
+        self.checksum_query_count += message.scan_count
+        await asyncio.sleep(math.ceil(len(requests) / message.scan_count) * self.seconds_per_file)
+        self.checksum_query_count -= message.scan_count
+        return Descriptions([build_record(name) for name, *_ in requests])
+
     async def answer_call(self, address, message, payload):
         content = b""
         if address in self.servers_by_site:
@@ -106,6 +119,8 @@ class SimulatedCluster:
         elif isinstance(message, ListFiles):
             names = self.names_by_root[message.root] if decode(payload, list[str]) else []
             content = encode(Listing([(0, name) for name in names], 16, verifies_checksums=message.root == "verifying"))
+        elif isinstance(message, DescribeFiles) and self.checksum_queue_length:
+            content = encode(await self.query_checksums(message, decode(payload, list[FileRequest])))
         elif isinstance(message, DescribeFiles):
             requests, count = decode(payload, list[FileRequest]), self.max_count_by_root.get(message.root, 1000)
             files = [build_record(name) for name, *_ in requests[:count]]
@@ -176,6 +191,18 @@ async def test_files_of_a_verifying_root_are_spread_over_all_sites(root, expecte
     await cluster.start_leader()
     assert (await cluster.register_dataset()).file_count == cluster.described_counts.total() == 600
     assert len(cluster.described_counts) == expected_count
+
+
+@pytest.mark.parametrize(("queue_length", "max_seconds"), [(12, 250), (48, 125), (10_000, 20)])
+@run_with_virtual_clock
+async def test_concurrent_scans_fill_the_checksum_queue_without_exceeding_it(queue_length, max_seconds):
+    cluster = SimulatedCluster(seconds_per_file=0.5)
+    cluster.add_root("cern", "verifying", file_count=5000, server_count=80)
+    cluster.checksum_queue_length = queue_length
+    await cluster.start_leader()
+    started_at = get_time()
+    assert (await cluster.register_dataset()).file_count == 5000
+    assert get_time() - started_at < max_seconds
 
 
 @run_with_virtual_clock

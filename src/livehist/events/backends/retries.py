@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextvars import ContextVar
 from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
 from urllib.parse import urlsplit
@@ -36,6 +37,13 @@ class StorageOutageError(ReadError):
     """All attempts have failed, but a later one may succeed. With `has_answered`, the server itself is running."""
 
     has_answered = False
+
+
+class QueueFullError(ReadError):
+    """The server's queue of checksum queries is full. Raised instead of waiting, if `reports_full_queue` is set."""
+
+
+reports_full_queue = ContextVar("reports_full_queue", default=False)
 
 
 class Attempt(NamedTuple):

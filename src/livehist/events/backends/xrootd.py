@@ -27,7 +27,15 @@ from livehist.events.backends.interface import (
     StaleHandleError,
     build_checksum_error,
 )
-from livehist.events.backends.retries import Attempt, ServerError, TransientError, call_with_retries, compute_timeout
+from livehist.events.backends.retries import (
+    Attempt,
+    QueueFullError,
+    ServerError,
+    TransientError,
+    call_with_retries,
+    compute_timeout,
+    reports_full_queue,
+)
 from livehist.events.backends.threads import map_concurrently, start_call
 from livehist.model.codec import Buffer
 from livehist.model.urls import redact_message, split_parameters, strip_credentials
@@ -44,9 +52,11 @@ IDLE_CLOSE_SECONDS = 2.0
 REPLACEMENT_TIMEOUT = 3 * IDLE_CLOSE_SECONDS
 
 PING_TIMEOUT = 2.0
+_QUEUE_PROBE_TIMEOUT = 25.0  # Below the 30 s for which a server with a full checksum queue asks to wait.
 HUNG_SERVER_SECONDS = 60.0  # For this long, a redirector is asked for another data server.
 
 _AUTHENTICATION_FAILED = 204  # errAuthFailed
+_OPERATION_EXPIRED = 206  # errOperationExpired
 _ERROR_RESPONSE = 400  # errErrorResponse
 _IS_CACHE = 0x80  # kXR_attrCache
 _IS_PROXY = 0x200  # kXR_attrProxy
@@ -71,6 +81,10 @@ class _NotFoundError(ReadError):
     """The server has no file or directory at the URL."""
 
 
+class _ExpiredError(TransientError):
+    """The timeout has passed, or the server has asked to wait beyond it."""
+
+
 def _call_server(url: str, method: Callable[..., Any], *arguments: object, timeout: float = 0.0) -> Any:
     status, response = method(*arguments, timeout=math.ceil(timeout or compute_timeout()))
     if status.ok and status.code == _PARTIAL_SUCCESS:
@@ -84,6 +98,8 @@ def _call_server(url: str, method: Callable[..., Any], *arguments: object, timeo
         raise ReadError(f"cannot read {strip_credentials(url)}: {message}")
     if status.errno == _NOT_AUTHORIZED or status.code == _AUTHENTICATION_FAILED:
         raise AccessDeniedError(f"cannot read {strip_credentials(url)}: {message}")
+    if status.code == _OPERATION_EXPIRED:
+        raise _ExpiredError(message)
     raise (ServerError if status.code == _ERROR_RESPONSE else TransientError)(message)
 
 
@@ -298,9 +314,18 @@ def _query_file_system(location: str, method_name: str, *arguments: object, pref
 
 def read_checksum(location: str) -> tuple[str, str]:
     query, path = _open_file_system(url := URL(location)).query, url.path_with_params
+    may_refuse = reports_full_queue.get()
 
     def request_checksum(attempt: Attempt) -> Any:
-        return _call_server(location, query, QueryCode.CHECKSUM, path, timeout=attempt.timeout)
+        timeout, started_at = _QUEUE_PROBE_TIMEOUT if may_refuse else attempt.timeout, time.monotonic()
+        try:
+            return _call_server(location, query, QueryCode.CHECKSUM, path, timeout=timeout)
+        except _ExpiredError:
+            if may_refuse and time.monotonic() < started_at + timeout / 2:
+                raise QueueFullError(
+                    f"the checksum queue of the server of {strip_credentials(location)} is full"
+                ) from None
+            raise
 
     words = call_with_retries(request_checksum, location).rstrip(b"\0").decode(errors="replace").lower().split()
     if len(words) != 2:
