@@ -7,13 +7,16 @@ The last line is the 95th percentile of the gaps between views with more coverag
 """
 
 import argparse
+import contextlib
 import functools
 import itertools
 import multiprocessing
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import psutil
 
 import livehist
 from benchmarks.process_usage import measure_usage
@@ -31,6 +34,7 @@ def parse_arguments():
     parser.add_argument("--watch", choices=SELECTIONS, default="selected")
     parser.add_argument("--watchers", type=int, default=1, help="of each query")
     parser.add_argument("--masters", type=int, default=3)
+    parser.add_argument("--master-cores", type=int, help="limit each master to these, with 4 GiB of memory each")
     parser.add_argument("--warm-up-seconds", type=float, default=15.0)
     parser.add_argument("--seconds", type=float, default=25.0)
     return parser.parse_args()
@@ -73,6 +77,22 @@ def time_small_queries(fleet, stop_time):
     return durations
 
 
+def pin_process(process, cores):
+    for member in [process, *process.children(recursive=True)]:
+        with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+            for thread in member.threads():
+                os.sched_setaffinity(thread.id, cores)
+
+
+def limit_masters(cluster, leader_name, core_count):
+    """The leader gets `core_count` cores of its own, and the other masters share as many."""
+    cores = sorted(os.sched_getaffinity(0))
+    pin_process(psutil.Process(), cores[2 * core_count :])
+    for node in cluster.nodes:
+        start = 2 * core_count if node.role != "master" else 0 if node.name == leader_name else core_count
+        pin_process(psutil.Process(node.pid), cores[start : start + core_count if node.role == "master" else None])
+
+
 def main():
     arguments = parse_arguments()
     settings = FleetSettings(
@@ -80,7 +100,14 @@ def main():
     )
     context = multiprocessing.get_context("spawn")
     process_count = max(MIN_PROCESS_COUNT, arguments.queries * arguments.watchers // WATCHERS_PER_PROCESS)
-    with start_fleet(settings, arguments.masters) as fleet, context.Pool(process_count) as processes:
+    core_count = arguments.master_cores
+    node_settings = core_count and {"master": {"result_memory_bytes": core_count << 30}}  # A quarter, the default.
+    with (
+        start_fleet(settings, arguments.masters, node_settings=node_settings) as fleet,
+        context.Pool(process_count) as processes,
+    ):
+        if core_count:
+            limit_masters(fleet.cluster, fleet.client.get_cluster_status().leader, core_count)
         for name in ("data", "small"):
             fleet.client.register_dataset(name, name)
         query_ids = [fleet.cluster.connect(f"user{index}").submit(len, "data").id for index in range(arguments.queries)]
