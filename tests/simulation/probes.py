@@ -20,6 +20,7 @@ from livehist.submaster.machine import SubmasterMachine
 from livehist.submaster.output_collector import OutputCollector
 from livehist.submaster.packetizer import Packetizer
 from livehist.submaster.rounds import PeerGroups
+from livehist.submaster.site_flush import SiteFlush
 from livehist.worker.machine import WorkerMachine
 from livehist.worker.output_machine import OutputMachine
 
@@ -56,6 +57,7 @@ PROBES = {
 PLANNER_LABELS = ("overdue chunks duplicated", "chunks moved to another child")
 ROUND_PROBES = {
     "round started": (OutputCollector, "take_rounds", bool),
+    "finished workers collected early": (SiteFlush, "_select_early_workers", bool),
     "partial frozen": (MergeBuffer, "start_last_merge", bool),
     "round accepted": (SubmasterMachine, "finish_round", bool),
     "round aborted": (OutputCollector, "abort_round", bool),

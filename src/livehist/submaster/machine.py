@@ -352,7 +352,7 @@ class SubmasterMachine:
         )
         if job := self.packetizer.jobs.get(job_id):
             flush = self.packetizer.get_flush(job_id)
-            job_report.is_final, job_report.is_collecting = flush.is_idle, bool(flush.awaited)
+            job_report.is_final, job_report.is_collecting = flush.is_idle, flush.is_collecting
             if job.ledger.claimed:
                 job_report.ready_bytes = max(job_report.ready_bytes, job.partial_bytes)
                 job_report.flush_seconds = self.packetizer.estimate_flush_seconds(job_id)

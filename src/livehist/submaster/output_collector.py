@@ -140,7 +140,7 @@ class OutputCollector(Parent[SiteJob]):
             if names := [name for name in round_.workers if now - self.children[name].last_received_at > late_seconds]:
                 self.abort_round(round_, names, now)
                 self._group_rounds_until = now + rounds.GROUP_ROUND_SECONDS
-        self._changed_flushes |= {job_id: flush for job_id, flush in self._flushes.items() if flush.awaited}
+        self._changed_flushes |= {job_id: flush for job_id, flush in self._flushes.items() if flush.needs_review}
 
     def _advance_flushes(self, now: float) -> None:
         for round_ in list(self._rounds):
@@ -149,7 +149,7 @@ class OutputCollector(Parent[SiteJob]):
         flushes, self._changed_flushes = self._changed_flushes, {}
         for job_id, flush in flushes.items():
             flush.update_awaited_chunks(functools.partial(self._is_late, flush, now=now), now)
-            if flush.awaited:
+            if flush.is_collecting:
                 self._collect_partials(flush, now)
             if reason := flush.take_batch_reason(now):
                 self._batch_reasons[job_id] = reason
@@ -159,11 +159,11 @@ class OutputCollector(Parent[SiteJob]):
 
         A worker with a contested claim waits for the master's verdict, since one partial may mix it with others.
         """
-        job = flush.job
+        job, chunks = flush.job, flush.awaited | flush.early
         sizes = {
             name: holder.reported.ready_bytes
             for name, holder in job.ledger.holders.items()
-            if holder.claimed.intersect(flush.awaited)
+            if holder.claimed.intersect(chunks)
             and not (self._is_transferring(flush, name) or job.has_contested_claim(name))
         }
         member_sizes = {
@@ -174,7 +174,7 @@ class OutputCollector(Parent[SiteJob]):
             names = {name for group in round_groups for name in group}
             round_sizes = {name: size for name, size in member_sizes.items() if name in names}
             entry_count = max((job.ledger.holders[name].reported.entry_count for name in round_sizes), default=0)
-            if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count, flush.is_idle):
+            if flush.allows_rounds and rounds.is_worthwhile(round_sizes.values(), entry_count, flush.is_ending):
                 sizes = {name: size for name, size in sizes.items() if name not in round_sizes}
                 if rounds.may_start(round_sizes.values(), self._rounds):
                     self._start_round(job, round_groups, round_sizes, entry_count, now)
@@ -213,12 +213,15 @@ class OutputCollector(Parent[SiteJob]):
             {name: self.children[name].report.address for name in group if self._is_reachable(name, now)}
             for group in names_by_group
         ]
+        busy_workers = {name for name in job.ledger.holders if name not in sizes and job.is_working(name)}
         self._round_count += 1
         round_ = Round(
             id=f"{self.incarnation}/{self._round_count}",
             job_id=job.spec.id,
             chunks_by_member={name: job.compute_confirmed_claims(name) for name in sizes},
-            trees=rounds.build_trees(list(filter(None, groups)), sizes),
+            trees=rounds.build_trees(
+                list(filter(None, groups)), sizes, busy_workers if self.get_flush(job.spec.id).is_ending else ()
+            ),
             partial_bytes=max(sizes.values()),
             entry_count=entry_count,
         )

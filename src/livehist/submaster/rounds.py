@@ -4,8 +4,9 @@ A shard is summed within each group of workers, and then across the groups. A wo
 partial's worth of bytes, and so does the sub-master. See journal/merge-path.md and journal/flush-epochs.md.
 """
 
+import itertools
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -60,7 +61,7 @@ class Round:
     def build_contribution(self, name: str) -> Contribution:
         """A worker must be able to receive a shard from each of its sources in half of a transfer's timeout."""
         timeout = compute_transfer_timeout(self.partial_bytes)
-        max_shard_bytes = timeout * WORKER_BYTES_PER_SECOND / 2 / len(self.trees[0].sources)
+        max_shard_bytes = timeout * WORKER_BYTES_PER_SECOND / 2 / max(len(tree.sources) for tree in self.trees)
         return Contribution(self.id, self.chunks_by_member[name], len(self.trees), max_shard_bytes)
 
 
@@ -78,24 +79,39 @@ def may_start(partial_sizes: Collection[int], running: Iterable[Round]) -> bool:
     return len(job_ids) < MAX_RUNNING_ROUNDS
 
 
-def build_trees(groups: list[dict[str, str]], size_by_member: Mapping[str, int]) -> list[ShardTree]:
+def build_trees(
+    groups: list[dict[str, str]], size_by_member: Mapping[str, int], busy_workers: Container[str] = ()
+) -> list[ShardTree]:
     """Return a tree for each shard. `groups` have the addresses of all reachable workers by name.
 
-    The workers that sum a shard do not depend on which workers are members, so all rounds use the same connections.
+    Which workers call each other across groups depends on neither the members nor `busy_workers`, so all rounds use
+    the same connections.
     """
     worker_count = sum(map(len, groups))
     shard_count = min(worker_count // len(groups), math.ceil(max(size_by_member.values()) / SMALL_PARTIAL_BYTES))
-    leaves = [[ShardTree(*worker) for worker in group.items() if worker[0] in size_by_member] for group in groups]
+    branches_by_group = [_build_branches(group, shard_count, size_by_member, busy_workers) for group in groups]
     trees = []
-    for index in range(shard_count):
-        branches = [
-            ShardTree(*list(group.items())[index % len(group)], sources.copy())
-            for group, sources in zip(groups, leaves, strict=True)
-        ]
+    for index, branches in enumerate(map(list, zip(*branches_by_group, strict=True))):
         trees.append(root := branches.pop(index % len(groups)))
-        for branch in branches:
-            root.sources += [branch] if len(branch.sources) > 1 else branch.sources
+        root.sources += [branch for branch in branches if branch.sources]
     return trees
+
+
+def _build_branches(
+    group: dict[str, str], shard_count: int, members: Container[str], busy_workers: Container[str]
+) -> list[ShardTree]:
+    """Return the sum of each shard within `group`. A busy worker only passes on that of the least loaded other one."""
+    leaves = [ShardTree(*worker) for worker in group.items() if worker[0] in members]
+    summers = list(itertools.islice(itertools.cycle(group), shard_count))
+    loads = {name: summers.count(name) for name in group if name not in busy_workers}
+    branches = []
+    for name in summers:
+        sources = leaves.copy()
+        if name not in loads and loads and len(leaves) > 1:
+            loads[substitute := min(loads, key=loads.__getitem__)] += 1
+            sources = [ShardTree(substitute, group[substitute], sources)]
+        branches.append(ShardTree(name, group[name], sources))
+    return branches
 
 
 @dataclass(slots=True)

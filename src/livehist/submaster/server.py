@@ -90,6 +90,7 @@ class SubmasterServer:
             lambda arrival: self._predict_batch(arrival.delivery.job_id),
             self._accept_partial,
         )
+        self._arriving_sums: dict[Round, tuple[PartialHandle, asyncio.Future[bool]]] = {}  # With their verdicts.
         self._is_recovered = False
         self._has_scheduled_commands = False
 
@@ -154,7 +155,9 @@ class SubmasterServer:
     def _predict_batch(self, job_id: str, accepted: EncodedPartial | None = None) -> None:
         arrivals = (item for item in self._receiver.arrivals.values() if item.delivery.job_id == job_id)
         arriving = (item for item in arrivals if not item.verdict.done() and item.partial is not accepted)
-        self._sender.predict_batch(job_id, {item.partial: item.verdict for item in arriving})
+        verdicts: dict[PartialHandle, asyncio.Future[bool]] = {item.partial: item.verdict for item in arriving}
+        verdicts |= (item for round_, item in self._arriving_sums.items() if round_.job_id == job_id)
+        self._sender.predict_batch(job_id, verdicts)
 
     def _accept_partial(self, delivery: DeliverPartial, partial: EncodedPartial) -> bool:
         is_accepted = False
@@ -205,11 +208,15 @@ class SubmasterServer:
         merge_partials = functools.partial(self._results.merge, merge.job_id)
         if (partial := await perform_merge(self._machine, merge, merge_partials)) is not None:
             self._machine.finish_merge(merge, partial)
+            self._predict_batch(merge.job_id)
         self._schedule_commands()
 
     async def _perform_round(self, round_: Round) -> None:
         def announce_sum(partial: PartialHandle, verdict: asyncio.Future[bool]) -> None:
-            self._sender.predict_batch(round_.job_id, {partial: verdict})
+            self._arriving_sums[round_] = partial, verdict
+            self._predict_batch(round_.job_id)
 
         await perform_round(self._machine, self._network, self._results, round_, announce_sum)
+        self._arriving_sums.pop(round_, None)
+        self._predict_batch(round_.job_id)
         self._execute_commands()

@@ -8,10 +8,12 @@ from pyroaring import BitMap
 from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
 from livehist.model.job_directives import FlushOrder
 from livehist.model.node_messages import FlushReason
+from livehist.submaster.rounds import is_worthwhile
 from livehist.submaster.site_job import SiteJob
 
 MAX_UNORDERED_BYTES = 4_000_000  # An idle site flushes up to this total without waiting for the leader.
 MAX_STREAMED_COUNT = 8  # Of the partials of a batch. More are summed in pairs, each once all of it has arrived.
+MAX_LAST_WORKERS = 6  # The final round of a site need not wait for this many. They deliver directly.
 MAX_SAMPLE_BYTES = 4_000_000  # A sample has at least one partial.
 DELIVERY_OVERHEAD_SECONDS = 0.005  # A worker's time per partial, beside that for its bytes.
 BATCH_SECONDS = 2.0  # Beside two transfers. What has arrived by then is sealed, so that views stay within 5 s.
@@ -23,6 +25,7 @@ LATE_TIMEOUT_FRACTION = 0.2  # Of a transfer's timeout, if that is more. Splitti
 class SiteFlush:
     """`awaited` are the claimed chunks that the next batch waits for.
 
+    `early` are those that are collected ahead of the final flush, from workers that have finished before the last ones.
     `deliveries` has the chunks and the bytes that each worker was asked to deliver directly.
     A late worker is left out of a batch. It keeps its partial, which forms another as soon as it reports again.
     """
@@ -30,6 +33,9 @@ class SiteFlush:
     def __init__(self, job: SiteJob) -> None:
         self.job = job
         self.awaited = BitMap()
+        self.early = BitMap()
+        self._has_early_round = False
+        self._half_finished_at = math.inf  # Of the workers whose partials are not being collected.
         self.deliveries: dict[str, tuple[BitMap, int]] = {}
         self.allows_rounds = job.spec.options.merge_tree
         self.merging_bytes = 0  # Of delivered partials.
@@ -51,9 +57,23 @@ class SiteFlush:
         return self._order.is_draining
 
     @property
+    def is_collecting(self) -> bool:
+        return bool(self.awaited or self.early)
+
+    @property
+    def is_ending(self) -> bool:
+        """Whether the partials that are being collected will join the last batch."""
+        return self.is_idle or (self._has_early_round and self.is_draining)
+
+    @property
+    def needs_review(self) -> bool:
+        """Whether time alone can change it."""
+        return self.is_collecting or self._half_finished_at < math.inf
+
+    @property
     def is_streamed(self) -> bool:
         """Whether the last batch is being collected from so few workers that it can be summed part by part."""
-        return self.is_idle and len(self.deliveries) <= MAX_STREAMED_COUNT
+        return self.is_ending and len(self.deliveries) <= MAX_STREAMED_COUNT
 
     def compute_late_seconds(self, entry_count: int) -> float:
         timeout = compute_transfer_timeout(self.job.partial_bytes, entry_count)
@@ -93,11 +113,14 @@ class SiteFlush:
             if chunks := self.job.compute_confirmed_claims(name):
                 self._await_chunks(chunks, self._late_workers.pop(name), now)
         self.awaited &= ledger.claimed
+        self.early &= ledger.claimed
         for name, (chunks, _) in list(self.deliveries.items()):
             if name not in ledger.holders or not chunks.intersect(ledger.holders[name].claimed):
                 del self.deliveries[name]
         if self.is_idle and (self._order.is_draining or self._is_cheap()):
             self._await_chunks(ledger.claimed, FlushReason.FINAL, now)
+        for name in self._select_early_workers(now):
+            self.early |= self.job.compute_confirmed_claims(name)
         for name, holder in ledger.holders.items() if self.awaited else ():
             if holder.claimed.intersect(self.awaited) and is_late(name):
                 self.awaited -= holder.claimed
@@ -113,6 +136,32 @@ class SiteFlush:
         if reason is not None and self.awaited:
             self._await_chunks(self.awaited, reason, now)
         return reason
+
+    def _select_early_workers(self, now: float) -> list[str]:
+        """Return the finished workers, once waiting for the others would leave most of a round's work to the end.
+
+        The last few workers, which tend to be the slowest, then only send their own partials.
+        """
+        job, half_finished_at, self._half_finished_at = self.job, self._half_finished_at, math.inf
+        may_start = self.is_draining and self.allows_rounds and job.partial_bytes >= SMALL_PARTIAL_BYTES
+        if not may_start or self.is_idle or job.ledger.pending:
+            return []
+        working_count = sum(map(job.is_working, job.ledger.holders))
+        finished = [
+            name
+            for name, holder in job.ledger.holders.items()
+            if holder.claimed and not (job.is_working(name) or holder.claimed.issubset(self.early))
+        ]
+        if not is_worthwhile([job.partial_bytes] * len(finished), is_final=True):
+            is_due = working_count <= max(MAX_LAST_WORKERS // 2, MAX_LAST_WORKERS - len(finished))
+            return finished if self._has_early_round and is_due else []
+        if working_count > MAX_LAST_WORKERS:
+            if len(finished) >= working_count:
+                self._half_finished_at = min(half_finished_at, now)
+            if now < self._half_finished_at + estimate_transfer_seconds(job.partial_bytes):
+                return []
+        self._has_early_round, self._half_finished_at = True, math.inf
+        return finished
 
     def _is_batch_overdue(self, now: float) -> bool:
         if not self.deliveries or (byte_count := self.job.partial_bytes) <= MAX_SAMPLE_BYTES:

@@ -31,7 +31,7 @@ from livehist.worker.output_machine import Deliver, FrozenPartial, OutputCommand
 
 DELIVERY_ATTEMPT_COUNT = 2
 PARENT_CHECK_SECONDS = 1.0
-MAX_TREE_HEIGHT = 3  # Of a `ShardTree`. A sum whose last part is not requested is kept for a timeout per level.
+MAX_TREE_HEIGHT = 4  # Of a `ShardTree`. A sum whose last part is not requested is kept for a timeout per level.
 # A sum of this size that is about as large as its addends together, as with event columns, ends a job's rounds.
 MAX_CONCATENATED_BYTES = 4_000_000
 MIN_CONCATENATED_FRACTION = 0.95
@@ -151,7 +151,7 @@ class OutputServer:
         byte_count = total.estimate_bytes()
         logger.debug("round %s: the sum of shard %d has %d bytes", request.round_id, request.index, byte_count)
         added_bytes = sum(byte_counts if total.parts.is_complete else estimates)  # Estimates ignore the packing.
-        if byte_count > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * added_bytes):
+        if sources[1:] and byte_count > max(MAX_CONCATENATED_BYTES, MIN_CONCATENATED_FRACTION * added_bytes):
             raise OutputError(f"the sum of shards of {added_bytes:,} bytes has {byte_count:,} bytes")
         return total
 

@@ -1,5 +1,6 @@
 """Reduce-scatter rounds and flush orders, in the state machines of the sub-master and the worker."""
 
+import itertools
 import math
 from collections import Counter
 
@@ -203,14 +204,47 @@ def test_idle_site_keeps_large_partials_until_the_job_drains():
     assert (site.rounds, site.direct_names) == ([], set())
 
 
-def test_straggler_delays_the_final_flush_but_not_an_epoch():
+def test_straggler_delays_the_final_batch_but_neither_the_round_nor_an_epoch():
     site = Site()
-    site.order_flush(0.0, is_draining=True)
     site.report_progress("abcde", now=0.1)
-    assert not site.rounds
+    site.order_flush(0.1, is_draining=True)
+    assert site.finish_round(0, now=0.2)
+    site.take_commands(0.2)
+    assert (site.list_members(), site.batches) == (["abcde"], [])
     site.order_flush(0.5, epoch=1, is_draining=True)
     site.report_progress("f", now=0.6)
-    assert (site.list_members(), site.direct_names) == (["abcde"], {"f"})
+    assert (len(site.batches), site.list_members(), site.direct_names) == (1, ["abcde"], {"f"})
+
+
+def test_last_workers_deliver_directly_into_the_batch_of_the_early_round():
+    site = Site()
+    site.report_progress("abcd", now=0.1)
+    site.order_flush(0.1, is_draining=True)
+    assert {name for tree in site.rounds[0].trees for name, source in list_edges(tree) if not source.sources} <= {
+        *"abcd"
+    }
+    site.report_progress("e", now=0.2)
+    assert site.direct_names == {"e"}
+    site.report_progress("f", now=0.3)
+    partials = [Partial(site.ledger.holders[name].claimed.copy()) for name in "ef"]
+    round_sum = Partial(BitMap().union(*site.rounds[0].chunks_by_member.values()))
+    assert site.machine.predict_batch("job", partials) is None
+    assert site.machine.predict_batch("job", [round_sum, *partials])[0].coverage == site.ledger.owned
+    assert (site.list_members(), site.direct_names) == (["abcd"], {"e", "f"})
+
+
+@pytest.mark.parametrize(("is_draining", "expected_members"), [(True, ["abc"]), (False, [])])
+def test_half_of_the_workers_start_a_round_after_waiting_for_a_transfers_time(
+    monkeypatch, is_draining, expected_members
+):
+    monkeypatch.setattr("livehist.submaster.site_flush.MAX_LAST_WORKERS", 1)
+    site = Site()
+    site.order_flush(0.0, is_draining=is_draining)
+    site.report_progress("abc", now=0.1)
+    site.tick(0.3)
+    assert not site.rounds
+    site.tick(0.4)
+    assert site.list_members() == expected_members
 
 
 def test_epoch_gives_one_batch_however_often_its_order_is_repeated():
@@ -265,6 +299,24 @@ def test_every_tree_sums_each_member_once_and_workers_have_few_peers(worker_coun
         assert sorted(source.name for _, source in list_edges(tree) if not source.sources) == members
     connections = {(name, source.name) for tree in trees for name, source in list_edges(tree)}
     assert max(Counter(name for name, _ in connections).values()) <= 3 * math.sqrt(worker_count)
+
+
+def test_round_with_few_members_or_busy_workers_needs_no_further_connection():
+    groups, names = PeerGroups(), [f"worker{index:03}" for index in range(80)]
+    for name in names:
+        groups.add_worker(name)
+
+    def list_connections(members, busy_workers=()):
+        addresses = [dict.fromkeys(group, "") for group in groups.list_groups()]
+        trees = build_trees(addresses, dict.fromkeys(members, 10**7), busy_workers)
+        for tree in trees:
+            assert sorted(source.name for _, source in list_edges(tree) if not source.sources) == sorted(members)
+        return {(name, source.name) for tree in trees for name, source in list_edges(tree)}
+
+    within_groups = {pair for group in groups.list_groups() for pair in itertools.product(group, group)}
+    connections, busy_workers = list_connections(names) | within_groups, set(names[::7])
+    assert list_connections(names[::13]) <= connections
+    assert list_connections(set(names) - busy_workers, busy_workers) <= connections
 
 
 @pytest.mark.parametrize(("sizes", "expected"), [([10**8] * 2, False), ([10**8] * 3, True), ([10**7] * 3, False)])
