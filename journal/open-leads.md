@@ -20,11 +20,9 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | | Removing a worker while its neighbor's `local_roots` change may rename the neighbor. |
 | Isolation | Executors are traceable. Before Linux 6.12, one could signal another, and a piped crash handler might store a readable dump. |
 | Inputs | Not tried: autofs, which the test kernel lacks, and Amazon's own S3. `run_local(root=)` refuses links into the root that a cluster accepts. |
-| Analyses | Wrong without an error: a script's `rcParams` do not arrive; a warning filter with `append=True` in a module that a function imports. |
-| | The placeholder for a withheld `--token` that only a helper reads does not fail on `isinstance`, `is` or `repr`. |
-| | `globals()["h_%s" % name]` is refused, as is an assignment to a module's variable after an `%autoreload` edit. |
+| Analyses | `globals()["h_%s" % name]` is refused, as is an assignment to a module's variable after an `%autoreload` edit. |
 | | `joblib.Parallel` with a module's functions, and `Pool.map` with a script's, fail. |
-| | Regression: 60,000 small sets take 2 to 4 s to submit, against 0.1 to 0.4 s. Not tried: Yama. |
+| | Regression: 60,000 small sets take 0.9 s to submit, against 0.1 to 0.4 s. Not tried: Yama. |
 
 ## Found after 94c0d2c
 
@@ -32,8 +30,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | --- | --- |
 | While every run of a site failed to store its derived files, two queries neither progressed nor ended for 65 s. | The pool simulation. That cause of the failures is removed, but the livelock is not. |
 | A friend that grows with `reuse=True` fails, instead of recomputing, if all copies of a reused file are lost before its publication. | From the source |
-| A script that `runpy` executes, and that assigns to a library's attribute, has that assignment dropped without an error. | Seen once |
-| `Runner.resume` ignores an added file if the query had skipped files or `max_events`, and a removed one if the new scan skips files. | An independent model |
 | A module that opens an unshipped file beside itself during its import gets `FileNotFoundError` without the remedy. | The same model |
 | `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
