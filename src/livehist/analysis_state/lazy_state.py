@@ -2,8 +2,10 @@
 
 import dis
 import functools
+import operator
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
@@ -23,6 +25,30 @@ class LazyVariable(NamedTuple):
     record: records.DictRecord
     name: str
     initial_value: Any
+
+
+@contextmanager
+def record_reads(variable: LazyVariable, snapshot: StateSnapshot, read_names: set[str]) -> Iterator[None]:
+    """Add the name of `variable` to `read_names` if the block may read it. Only an instance's attribute can tell."""
+    name, owner_type = variable.name, snapshot.type_by_dict_id.get(id(variable.record.owner))
+    if owner_type is None or any(name in vars(base) for base in owner_type.__mro__):
+        read_names.add(name)
+        yield
+        return
+
+    def access_attribute(operation: Callable[..., Any], instance: Any, *value: Any) -> Any:
+        read_names.update([] if value else [name])
+        with suppress(KeyError):
+            return operation(object.__getattribute__(instance, "__dict__"), name, *value)
+        raise AttributeError(f"{type(instance).__name__!r} object has no attribute {name!r}")
+
+    operations = operator.getitem, operator.setitem, operator.delitem
+    accessors: Any = [functools.partial(access_attribute, operation) for operation in operations]
+    type.__setattr__(owner_type, name, property(*accessors))
+    try:
+        yield
+    finally:
+        type.__delattr__(owner_type, name)
 
 
 class _Accesses(NamedTuple):

@@ -10,7 +10,7 @@ import numbers
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from types import FunctionType
 from typing import Any
 
@@ -18,7 +18,7 @@ import boost_histogram
 import numpy as np
 
 from livehist.analysis_state import state_records as records
-from livehist.analysis_state.lazy_state import LazyVariable, list_lazy_variables
+from livehist.analysis_state.lazy_state import LazyVariable, list_lazy_variables, record_reads
 from livehist.analysis_state.object_graph import get_attribute_dict
 from livehist.analysis_state.state_records import Record
 from livehist.analysis_state.state_snapshot import StateOrigin, StateSnapshot
@@ -224,6 +224,7 @@ class PrefilledStateGuard:
         self._accepted_entries: set[_Entry] = set()
         self._accepted_names: set[str] = set()  # They stay valid if the analysis is loaded again.
         self._lazy_variables: tuple[StateSnapshot | None, list[LazyVariable]] = None, []
+        self._read_names: set[str] = set()  # Of the lazy variables.
 
     def run_analysis(
         self,
@@ -252,15 +253,23 @@ class PrefilledStateGuard:
             self._accepted_names |= names
         return outputs
 
+    def observe_lazy_variables(self, run_chunk: Callable[[], Any]) -> Any:
+        """Return the outputs of `run_chunk`. A variable that it does not read needs no probe."""
+        with ExitStack() as observations:
+            for variable in self._list_lazy_variables():
+                observations.enter_context(record_reads(variable, self._loader.snapshot, self._read_names))
+            return run_chunk()
+
     def has_lazy_variables(self) -> bool:
-        return bool(self._list_lazy_variables())
+        return any(variable.name in self._read_names for variable in self._list_lazy_variables())
 
     def check_lazy_variables(
         self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], digests: _Digests
     ) -> None:
         """Refuse a variable that the first call sets, if the outputs' `digests` depend on a trial call's value."""
-        for index in range(len(self._list_lazy_variables())):
-            self._probe_lazy_variable(index, run_chunk, reset_state, digests)
+        for index, variable in enumerate(self._list_lazy_variables()):
+            if variable.name in self._read_names:
+                self._probe_lazy_variable(index, run_chunk, reset_state, digests)
 
     def _list_lazy_variables(self) -> list[LazyVariable]:
         """Loading the analysis again replaces its snapshot, but keeps the order of these."""

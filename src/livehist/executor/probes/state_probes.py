@@ -1,5 +1,6 @@
 """Decides in which calls the guards repeat the analysis to examine its state. See journal/state-probes.md."""
 
+import functools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -58,7 +59,8 @@ class StateProbes:
         if is_probed and self._has_trusted:
             self._forget_acceptances()
         is_trusted = not (part.is_probed or part.dataset in self._seen_datasets)
-        outputs = self._state_guard.run_analysis(run_chunk, reset_state, iter_half_calls(), is_trusted)
+        run_first = functools.partial(self._state_guard.observe_lazy_variables, run_chunk) if is_probed else run_chunk
+        outputs = self._state_guard.run_analysis(run_first, reset_state, iter_half_calls(), is_trusted)
         self._has_trusted |= is_trusted
         self._seen_datasets.add(part.dataset)
         self._probed_datasets.update([part.dataset] if is_probed else [])
