@@ -9,8 +9,7 @@ import itertools
 import os
 import re
 import sys
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -49,6 +48,7 @@ from livehist.shipping.reference_import import (
     ClientValues,
     Comparison,
     compare_with_import,
+    compute_function_key,
     is_being_imported,
     list_client_directories,
 )
@@ -179,11 +179,13 @@ class _ModuleUse:
         return find_iterated_sets(self.parts, self._users)
 
     def list_candidates(
-        self, variables: Iterable[Variable], digests: Mapping[Variable, bytes]
+        self, variables: Iterable[Variable], get_digest: Callable[[Variable, Any], bytes]
     ) -> list[ImportCandidate]:
         """Describe those of `variables` that the analysis can reach."""
         return [
-            ImportCandidate(key, self.values[key], digests[key], is_named, key.global_name in self.quoted_names)
+            ImportCandidate(
+                key, self.values[key], get_digest(key, self.values[key]), is_named, key.global_name in self.quoted_names
+            )
             for key in variables
             if (is_named := key in self.used_values) or self._has_reflection
         ]
@@ -203,28 +205,35 @@ class ChangeFinder:
     def __init__(self, texts: Collection[str], withheld_names: Collection[str], overrides: Variables) -> None:
         self._texts, self._withheld_names, self._overrides = texts, withheld_names, overrides
         self._secrets = [*list_secrets(withheld_names), *_list_secret_arguments()]
-        self._digests_by_directories = defaultdict[frozenset[str], dict[Variable, bytes]](dict)
+        self._digests: dict[object, tuple[bytes, Any]] = {}  # Holding each value keeps its ID unique.
+
+    def _compute_digest(self, directories: frozenset[str], variable: Variable, value: Any) -> bytes:
+        """Several modules may have imported `value`, and a submission may call `find_changes` several times."""
+        if (key := (id(value), variable.is_defined_as(value), directories)) not in self._digests:
+            self._digests[key] = variable.compute_digest(value, directories), value
+        return self._digests[key][0]
 
     def find_changes(self, pickler: AnalysisPickler, files: BundleFiles) -> ModuleChanges:
         use, directories = _ModuleUse(pickler, self._texts, files.collector), list_client_directories(files)
         if not use.module_names:
             return ModuleChanges({}, {}, [], [], {})
-        digests = self._digests_by_directories[directories]
-        digests |= {
-            key: key.compute_digest(item, directories) for key, item in use.values.items() if key not in digests
+        get_digest = functools.partial(self._compute_digest, directories)
+        keys = {
+            key: compute_function_key(key, item, directories) or get_digest(key, item)
+            for key, item in use.values.items()
         }
 
         def prepare_descriptions() -> None:
             """This process would otherwise be idle during the import in its child."""
             _, package_names = use.iterated_sets, list_package_names(use.module_names)
-            for candidate in use.list_candidates(use.values, digests):
+            for candidate in use.list_candidates(use.values, get_digest):
                 describe_candidate(candidate, directories, package_names)
 
         comparison = compare_with_import(
             files,
             use.module_names,
             pickler.module_names,
-            ClientValues(use.values, digests, prepare_descriptions),
+            ClientValues(use.values, keys, prepare_descriptions),
             self._withheld_names,
             self._overrides,
         )
@@ -242,7 +251,7 @@ class ChangeFinder:
         _add_unordered_sets(changes, {key: use.values[key] for key in unordered}, differences)
         _add_aliases(changes, use, AliasFinder(pickler.objects.values(), use.module_names))
         candidates = use.list_candidates(
-            (key for key in comparison.equal_variables if key not in changes.values), digests
+            (key for key in comparison.equal_variables if key not in changes.values), get_digest
         )
         expected_import, absolute_paths = build_expected_import(comparison, candidates, directories)
         holders = [item.variable for item in candidates if item.variable in use.iterated_sets]

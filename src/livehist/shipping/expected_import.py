@@ -81,11 +81,13 @@ class _Description(NamedTuple):
     pickle_size: int | None  # None if the value is never sent.
 
 
-@cached(
-    LRUCache(1 << 15),
-    key=lambda candidate, *arguments: (candidate._replace(value=None), *arguments),
-    lock=threading.Lock(),
-)
+def _build_description_key(candidate: ImportCandidate, *arguments: frozenset[str]) -> object:
+    """Several modules may have imported one value."""
+    variable, value, digest, is_named, is_quoted = candidate
+    return id(value), digest, (is_named or is_quoted) and not variable.is_defined_as(value), *arguments
+
+
+@cached(LRUCache(1 << 15), key=_build_description_key, lock=threading.Lock())
 def describe_candidate(
     candidate: ImportCandidate, directories: frozenset[str], package_names: frozenset[str]
 ) -> _Description:

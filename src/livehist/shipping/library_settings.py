@@ -3,6 +3,7 @@
 import ast
 import functools
 import linecache
+import math
 import os
 import sys
 import threading
@@ -28,6 +29,7 @@ MODIFYING_METHODS = frozenset(
 )
 # Assignments to these configure the client's process, as `builtins.print = ...` does.
 _PROCESS_MODULES = ("builtins", "logging", "os", "sys", "tempfile", "warnings")
+_MAX_LITERAL_DEPTH = 20
 _MAGIC_FUNCTIONS = ("run_cell_magic", "run_line_magic")
 _PARSER_LOCK = threading.Lock()  # In Python 3.11, two threads that build syntax trees at once can raise `SystemError`.
 
@@ -185,10 +187,12 @@ def _iter_assignments(namespace: Mapping[str, Any]) -> Iterator[tuple[Variable, 
                 yield variable, value, target
 
 
-def is_literal(value: Any) -> bool:
-    with suppress(SyntaxError, ValueError), _PARSER_LOCK:
-        return type(literal := ast.literal_eval(repr(value))) is type(value) and bool(literal == value)
-    return False
+def is_literal(value: Any, depth: int = 0) -> bool:
+    """Return whether `ast.literal_eval` inverts the `repr` of `value`."""
+    if type(value) not in (dict, list, set, tuple):
+        return type(value) in (type(None), bool, bytes, int, str) or (type(value) is float and math.isfinite(value))
+    items = value.items() if type(value) is dict else value
+    return depth < _MAX_LITERAL_DEPTH and all(is_literal(item, depth + 1) for item in items)
 
 
 def _select_items(previous: Any, container: Any, keys: tuple[Any, ...]) -> ContainerItems:
