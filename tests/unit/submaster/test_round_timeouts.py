@@ -51,7 +51,7 @@ async def request_shard(monkeypatch, timeout, split_seconds):
 
     monkeypatch.setattr(output_server, "perform_merge", merge_slowly)
     monkeypatch.setattr(output_server, "_encode_shards", lambda *_: [build_encoded([b"shard"])])
-    frozen = SimpleNamespace(contribution=None, shards=None)
+    frozen = SimpleNamespace(contribution=Contribution("round", BitMap(), 1, math.inf), shards=None)
     machine = Mock(get_shards=lambda *_: frozen.shards)
     server = output_server.OutputServer(machine, "worker", None, TaskSet(), Mock())
     server.execute_command(Split(Mock(), frozen))
