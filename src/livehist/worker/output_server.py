@@ -101,7 +101,7 @@ class OutputServer:
         return response
 
     async def _split_partial(self, merge: Merge[Partial], frozen: FrozenPartial) -> None:
-        logger.debug("round %s: splitting %d partials", frozen.contribution.round_id, len(merge.partials))
+        logger.debug("round %s: splitting the partial", frozen.contribution.round_id)
         if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
             contribution = frozen.contribution
             with isolate_merge_errors(self._machine, merge):
