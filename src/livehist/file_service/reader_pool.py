@@ -19,7 +19,7 @@ from livehist.model.codec import Buffer
 from livehist.system.anonymous_access import build_confinement, get_connection_variables
 from livehist.system.channel import AsyncChannel
 
-MAX_IDLE_CHANNEL_COUNT = 4  # Per reader.
+MAX_IDLE_CHANNEL_COUNT = 8  # Per reader.
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 

@@ -1,12 +1,12 @@
 """Which reads are worth the column cache: those of small jobs, which users edit and repeat, and repeated ones."""
 
 from collections import Counter
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cachetools import LRUCache
 
-from livehist.events.cache.column_cache import compute_marker_key
 from livehist.model.chunks import Chunk
 
 # A job is small until it exceeds one of these. Each cached byte costs several times as much as its decompression.
@@ -34,18 +34,22 @@ class _JobReads:
     rejection_count: int = 0
 
 
+def _get_chunk_key(chunk: Chunk) -> Hashable:
+    return chunk.file.name, chunk.file.tree, chunk.file.fingerprint, chunk.file.replicas[0], chunk.start, chunk.stop
+
+
 class CachePolicy:
     """It remembers only as many chunks as the cache could hold, so a repeated scan that exceeds it is never cached."""
 
     def __init__(self, capacity_bytes: int, slot_count: int) -> None:
         self._capacity_bytes = capacity_bytes
         self._slot_count = slot_count
-        self._earlier_reads = LRUCache[str, _EarlierRead](capacity_bytes, getsizeof=lambda read: read.byte_count)
+        self._earlier_reads = LRUCache[Hashable, _EarlierRead](capacity_bytes, getsizeof=lambda read: read.byte_count)
         self._jobs = LRUCache[str, _JobReads](MAX_JOB_COUNT)
 
     def is_reused(self, job_id: str, chunk: Chunk, names: frozenset[str]) -> bool:
         """Return whether another job has recently read most of the branches `names` of `chunk`."""
-        read = self._earlier_reads.get(compute_marker_key(chunk))
+        read = self._earlier_reads.get(_get_chunk_key(chunk))
         if read is None or read.job_id == job_id or self._get_job(job_id).read_bytes > self._capacity_bytes:
             return False
         return 2 * len(names & read.names) >= len(names)
@@ -57,7 +61,7 @@ class CachePolicy:
         job.is_small &= job.has_small_chunks and job.read_bytes <= MAX_READ_BYTES_PER_SLOT * self._slot_count
         for chunk in chunks:
             if (size := max(byte_count // len(chunks), _MIN_CHARGED_BYTES)) <= self._capacity_bytes:
-                self._earlier_reads[compute_marker_key(chunk)] = _EarlierRead(job_id, names, size)
+                self._earlier_reads[_get_chunk_key(chunk)] = _EarlierRead(job_id, names, size)
 
     def is_small(self, job_id: str) -> bool:
         return self._get_job(job_id).is_small
@@ -85,4 +89,6 @@ class CachePolicy:
         job.rejection_count = 0 if is_faster else job.rejection_count + 1
 
     def _get_job(self, job_id: str) -> _JobReads:
-        return self._jobs.setdefault(job_id, _JobReads())
+        if (job := self._jobs.get(job_id)) is None:
+            job = self._jobs[job_id] = _JobReads()
+        return job

@@ -328,8 +328,10 @@ class ReadService:
         key = _get_prefetch_key(job, chunk)
         if key in self._prefetches or _is_path(location):
             return True
+        if (names := self._prefetched_names.get(key)) is not None and self.predictor.predict_names(job) <= names:
+            return True
         prediction = self._predict_columns(job, chunk)
-        if key in self._prefetched_names and prediction.names <= self._prefetched_names[key]:
+        if names is not None and not prediction.names:
             return True
         group = _get_prefetch_group(replica := self._get_replica(job, chunk, location, servers))
         if operator.countOf(self._prefetch_groups.values(), group) >= self._max_prefetch_count:
