@@ -29,7 +29,7 @@ _OPERATIONS = {"+": operator.add, "*": operator.mul, "/": operator.truediv, "las
 _ARGUMENT_TYPES = (str, int, float, np.number, np.ndarray, ak.Array)
 _STOCK_METHODS: dict[type, Any] = {cls: cls.evaluate for cls in (highlevel.Correction, highlevel.CompoundCorrection)}
 
-FindJson = Callable[[str, str, bool], bytes]  # Takes the text of a set, a name, and whether that is a compound's.
+FindJson = Callable[[Any, str, bool], bytes]  # Takes a set, a name, and whether that is a compound's.
 
 _element_counts = Counter[bytes]()
 
@@ -79,10 +79,10 @@ def _evaluate_blocks(correction: Any, find_json: FindJson, arguments: Sequence[A
         else:
             check_supported(np.can_cast(np.asarray(value).dtype, np.int64 if variable.type == "int" else np.float64))
     is_compound = isinstance(correction, highlevel.CompoundCorrection)
-    text = find_json(correction._context._data, correction._name, is_compound)
+    text = find_json(correction._context, correction._name, is_compound)
     if is_compound:
         compound = json.loads(text)
-        texts = [find_json(correction._context._data, name, False) for name in compound["stack"]]
+        texts = [find_json(correction._context, name, False) for name in compound["stack"]]
         tables = [_get_table(text, strings, length) for text in texts]
         evaluate_block = functools.partial(_evaluate_stack, compound, tables, names)
     else:

@@ -27,6 +27,7 @@ from livehist.events.reader import MAX_READAHEAD_COUNT, EventReader
 from livehist.events.sources import Source, is_local
 from livehist.executor.call_timing import measure_call_cost
 from livehist.executor.console import ConsoleInput, debug_error
+from livehist.executor.correction_cache import SetSource
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.held_sums import HeldSums
 from livehist.executor.loader import AnalysisLoader
@@ -140,9 +141,9 @@ class Executor:
         self._chunk_seconds = math.inf  # Of the last chunk that succeeded.
         self._prefetched_position = 0
         directories = [str(self._files_directory), str(work_path)]
-        self._steps = StepCache(
-            DaemonStepStorage(self._read_channel), environment, directories, self._loader.function_caches
-        )
+        storage = DaemonStepStorage(self._read_channel)
+        self._steps = StepCache(storage, environment, directories, self._loader.function_caches)
+        SetSource.storage, SetSource.shipped_directory = (os.getpid(), storage), self._files_directory
         self._collected_at = 0.0
         self._profiler = Profiler(str(self._files_directory))
         self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)

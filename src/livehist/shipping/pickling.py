@@ -37,6 +37,7 @@ from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
 from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
+from livehist.shipping.correction_sets import is_large_correction_set, reduce_correction_set
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
 from livehist.shipping.local_modules import is_local_path
 from livehist.shipping.output_devices import get_stream_names
@@ -367,6 +368,8 @@ class AnalysisPickler(cloudpickle.Pickler):
             and inspect.getattr_static(value, "__reduce__") is object.__reduce__
         ):
             return _reduce_thread_local(value)
+        elif is_large_correction_set(value) and id(value) not in self._reductions:
+            return reduce_correction_set(value)
         elif type(value) is np.lib.npyio.NpzFile:
             return _reduce_archive(value)
         elif hasattr(type(value), "__cpp_name__") and "ROOT" in sys.modules:

@@ -100,3 +100,53 @@ def test_chunks_share_one_parsed_set(project):
             return {"parsed_counts": [parsed_count], "sum": corrections["Offset"].evaluate(1.0)}
     """)
     assert project.compute_outputs(analysis, files=["scale.json"]) == {"parsed_counts": [0, 1, 1], "sum": 1}
+
+
+@pytest.mark.parametrize("source", ["scale.json", "scale.json.gz", "script"])
+def test_later_queries_read_only_the_text_of_corrections_that_they_add(project, source):
+    def evaluate_correction(name, value):
+        text = build_text(3 << 20).replace(str(1 / 3), str(value)).replace("Offset", f"Offset of {source}")
+        project.write_file("scale.json", text)
+        (project.directory / "scale.json.gz").write_bytes(gzip.compress(text.encode(), mtime=0))
+        analysis = project.load_cell(f"""
+            from correctionlib import CorrectionSet
+            pickled = CorrectionSet.from_file("scale.json") if {source == "script"} else None
+            def process(events):
+                corrections = pickled or CorrectionSet.from_file({source!r})
+                weight = (corrections.compound if {name == "total"} else corrections)[{name!r}].evaluate(30.0)
+                return {{(weight, len(corrections), "_json" in vars(corrections._source))}}
+        """)
+        return project.compute_outputs(analysis, files=["scale.json", "scale.json.gz"])
+
+    name, total = f"Offset of {source}", CorrectionSet.from_string(build_text()).compound["total"].evaluate(30.0)
+    assert evaluate_correction(name, 0.5) == {(0.5, 3, True)}
+    assert evaluate_correction(name, 0.5) == {(0.5, 3, False)}
+    assert evaluate_correction("total", 0.5) == {(total, 3, True)}
+    assert evaluate_correction("total", 0.5) == {(total, 3, False)}
+    assert evaluate_correction(name, 0.7) == {(0.7, 3, True)}
+
+
+def test_set_from_a_file_outlasts_its_replacement_and_can_be_pickled(tmp_path):
+    (path := tmp_path / "scale.json").write_text(text := build_text() + "\n", newline="\r\n")
+    with install_correction_cache():
+        corrections = CorrectionSet.from_file(str(path))
+        path.write_text(text.replace(str(1 / 3), "2.0"))
+        assert corrections["Offset"].evaluate(1.0) == 1 / 3 and not hasattr(corrections, "absent")
+        content = pickle.dumps(corrections)
+    assert content == pickle.dumps(CorrectionSet.from_string(text))
+
+
+def test_threads_and_children_of_an_analysis_load_corrections(project):
+    project.write_file("scale.json", build_text().replace(str(1 / 3), "4.0"))
+    analysis = project.load_cell("""
+        import correctionlib, os
+        from concurrent.futures import ThreadPoolExecutor
+        def evaluate():
+            return correctionlib.CorrectionSet.from_file("scale.json")["Offset"].evaluate(1.0)
+        def process(events):
+            if (pid := os.fork()) == 0:
+                os._exit(int(evaluate()))
+            with ThreadPoolExecutor(1) as pool:
+                return {(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]), pool.submit(evaluate).result())}
+    """)
+    assert project.compute_outputs(analysis, files=["scale.json"]) == {(4, 4.0)}
