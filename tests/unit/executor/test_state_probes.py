@@ -54,10 +54,7 @@ def test_stored_numbers_are_refused_in_the_probed_chunk_or_a_rare_one(project, m
 
 
 @pytest.mark.parametrize(("statement", "call_count"), [("pass", 3), ("assert self.is_loaded", 4)])
-def test_attribute_that_a_method_has_set_is_probed_only_if_the_analysis_reads_it(
-    project, monkeypatch, statement, call_count
-):
-    mark_probed_chunks(monkeypatch, {0})
+def test_attribute_that_a_method_has_set_is_probed_only_if_the_analysis_reads_it(project, statement, call_count):
     methods = """toys = None
     def __init__(self): self.is_loaded = False
     def load(self, table):
@@ -65,6 +62,7 @@ def test_attribute_that_a_method_has_set_is_probed_only_if_the_analysis_reads_it
             self.table = table
             self.is_loaded = True
 """
-    analysis = project.load_cell(ANALYSIS.format(statement=statement).replace("toys = None", methods))
-    analysis.load(1)
+    analysis = project.load_cell(
+        ANALYSIS.format(statement=statement).replace("toys = None", methods) + "process.load(1)"
+    )
     assert max(project.compute_outputs(analysis)["calls"]) == call_count
