@@ -13,7 +13,7 @@ import pytest
 
 from livehist.environment.library_patches import SWITCH_VARIABLE
 from livehist.environment.profile import build_profile_environment
-from livehist.outputs.fast_numpy import patches
+from livehist.outputs.fast_numpy import patches, unique_rows
 from livehist.outputs.kernels.calls import UFUNC_NAMES, load_kernel
 
 LIBC_NAME, LIBC_VERSION = platform.libc_ver()
@@ -151,3 +151,10 @@ def test_unique_rows_equal_those_of_numpy(dtype, shape, scale):
     expected = describe_results()
     with patches.install_fast_loops():
         assert describe_results() == expected
+
+
+def test_unique_rows_of_integers_are_sorted_as_numbers():
+    spy = mock.patch.object(unique_rows, "_find_unique_numbers", wraps=unique_rows._find_unique_numbers)
+    with patches.install_fast_loops(), spy as find_numbers:
+        assert np.unique([[2, 1], [1, 2], [2, 1]], axis=0).tolist() == [[1, 2], [2, 1]]
+    assert find_numbers.call_count == 1

@@ -12,7 +12,8 @@ _find_unique_numbers = _arraysetops_impl._unique1d  # type: ignore[attr-defined]
 
 def find_unique_rows(ar: Any, return_index: Any = False, *flags: Any, **options: Any) -> tuple[Any, ...]:
     """Sort one number per row instead, if the ranges of all fields fit into it."""
-    check_supported(type(ar) is np.ndarray and ar.dtype.names and ar.ndim == 1 and len(ar))
+    check_supported(type(ar) is np.ndarray and ar.dtype.names and ar.size)
+    ar = ar.ravel()
     check_supported(all(ar.dtype[name].kind in "iu" for name in ar.dtype.names))
     keys, key_count = np.zeros(len(ar), np.uint64), 1
     for column in map(ar.__getitem__, ar.dtype.names):
