@@ -1,13 +1,14 @@
 """`ak.combinations` and `ak.cartesian` within each event."""
 
-import functools
 import itertools
 import math
+import threading
 from typing import Any
 
 import numpy as np
 from awkward._layout import HighLevelContext
 from awkward.contents import ListOffsetArray, RecordArray
+from cachetools import LRUCache, cached
 
 from livehist.environment.library_patches import check_supported
 from livehist.fast_awkward import kernels, layouts
@@ -23,10 +24,10 @@ from livehist.fast_awkward.indexes import (
 from livehist.fast_awkward.kernels import BLOCK_LENGTH, Indexes
 
 MAX_MEMBER_COUNT = 4
-MAX_PATTERN_ITEM_COUNT = 1 << 16  # Permits pairs from lists of 73 items, and triplets from lists of 35.
+MAX_PATTERN_ITEM_COUNT = 1 << 18  # Of all list lengths that occur. Permits triplets from every length up to 50.
 
 
-@functools.cache  # The two limits above bound this cache to 5 MB.
+@cached(LRUCache(8 * MAX_MEMBER_COUNT * MAX_PATTERN_ITEM_COUNT, lambda pattern: pattern.nbytes), lock=threading.Lock())
 def _build_pattern(list_length: int, member_count: int) -> Indexes:
     """Return the combinations of one list, with one row per member."""
     members = itertools.chain.from_iterable(itertools.combinations(range(list_length), member_count))
@@ -40,9 +41,10 @@ def build_combinations(
     check_supported(type(n) is int and 2 <= n <= MAX_MEMBER_COUNT and not replacement and axis == depth)
     starts, stops = layouts.get_bounds(self)
     lengths = np.diff(compute_offsets(starts, stops))
-    pattern_count = int(lengths.max(initial=0)) + 1
-    check_supported(math.comb(pattern_count, n + 1) <= MAX_PATTERN_ITEM_COUNT)
-    patterns = [_build_pattern(length, n) for length in range(pattern_count)]
+    check_supported(math.comb(int(lengths.max(initial=0)), n) <= MAX_PATTERN_ITEM_COUNT)
+    used_lengths = [length if count else 0 for length, count in enumerate(np.bincount(lengths, minlength=1).tolist())]
+    check_supported(sum(math.comb(length, n) for length in used_lengths) <= MAX_PATTERN_ITEM_COUNT)
+    patterns = [_build_pattern(length, n) for length in used_lengths]
     pattern_lengths = np.array([pattern.shape[1] for pattern in patterns])
     offsets = np.cumulative_sum(gather_values(pattern_lengths, lengths), include_initial=True)
     indexes = np.empty((n, offsets[-1] + BLOCK_LENGTH), np.int64)

@@ -257,7 +257,7 @@ def test_order_of_equal_keys_equals_awkward(name, max_length):
     check_calls(UNARY_OPERATIONS[name], {dtype: [ak.unflatten(keys.astype(dtype), counts)] for dtype in "efd"})
 
 
-@pytest.mark.parametrize("length", [73, 74])
+@pytest.mark.parametrize("length", [73, 724, 725])
 def test_combinations_at_the_pattern_limit(length):
     check_calls(UNARY_OPERATIONS["pairs"], {length: [ak.unflatten(np.arange(length + 3), [3, length])]})
 
