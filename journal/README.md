@@ -73,6 +73,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [The column cache](column-cache.md)
 - [Baskets, pages and row groups that are larger than a chunk](shared-spans.md)
 - [Reading a chunk from another worker](remote-chunks.md)
+- [Reads between workers: order, number and cost](served-reads.md)
 - [root:// and https://](remote-storage.md)
 - [Reading a file as ROOT does](reading-as-root-does.md)
 - [Detecting changed files](file-identity.md)

@@ -143,3 +143,31 @@ Wide also transfers 1.10 times its bytes, for probes, a first call that is aband
 | LZMA in the compiled loop, with a kept decoder | 4 to 6% | Kept. liblzma alone reaches 26 to 28 MB/s here. |
 
 At 32 slots from XRootD, the daemon takes 0.26 ms per MB of large files, and 0.55 of uncompressed files of 4.8 MB, where it has 10% of the CPU time. Its profile is flat there: each file needs two calls of a reader, each with a new socket.
+
+## Slow disks again
+
+On twelve workers, disks of 150 MiB/s were busy for 80% of a scan. That was not a first touch: 40% of the bytes came from the page cache, through the benchmark's hard links, and processing those takes the 16 s for
+which the disks were idle. `benchmarks/slow_disk` had missed the compiled reads. With those throttled too, one slot scanned a quarter of ten files (one run each):
+
+| Files on the throttled disk | Time | The disk was busy for |
+| --- | --- | --- |
+| All ten | 33.4 s | **96%** |
+| Six, between four cached ones | 24.1 s | 80% |
+
+To keep the disk busy during a cached file, an executor would have to hold 190 MB more of a later file, or have the kernel read it ahead and give up direct I/O. Neither was built.
+
+## The daemon on small files
+
+| Daemon's CPU ms per MB, and its share; 1,000 uncompressed files of 4.8 MB from XRootD, three slots, two alternating runs | |
+| --- | --- |
+| A new socket and a new thread for each call of a reader | 0.26, 0.27; 9.2, 9.3% |
+| **Channels and their threads are kept** | 0.19, 0.20; 8.8, 8.7% |
+| The same files from a path | 0.02, 0.03; 2.6, 3.1% |
+
+The readers gain too (1.5 to 1.2), and the scan goes from 985 and 1,050 MB/s to 1,259 and 1,331, so the share hardly moves. **It misses 5% on such files.** A file costs the daemon 0.9 ms: two calls of a reader
+and three messages of the executor, of which waiting for and parsing frames is a third. Only a channel from the executor to the reader would remove that, for 6% of the CPU time of a query that computes nothing.
+
+## Local Parquet again
+
+In `perf`, an executor spends as long as the peer in zstd and in pyarrow's levels. With one row group, the difference is the kernel's zeroing of a new executor's pages (18% of its time, against 2% in the warm peer) and
+the copy of the rows (5%). Only a page decoder of our own would avoid pyarrow's buffers for whole row groups. It was not built.

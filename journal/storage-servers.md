@@ -62,3 +62,34 @@ A redirector of XRootD 5.5 that stalls its clients for 25 s while it starts was 
 Through a real proxy whose origin was stopped for 130 s, a read failed after 46 s. Two remedies failed. A ping on the same connection is queued behind the request, and the first attempt cannot simply stay open, because the client's
 stream times out. So a second connection asks whether the server is a live cache or proxy, and attempts then continue for up to 300 s. An open succeeded after 130 s, and a read after 146. Other servers still fail
 after three attempts, since one with a hung disk also answers.
+
+## No barrier between servers
+
+A site answered only when all its roots had returned their batches, and a root only when all its servers had. Postponing after 3 s did not end that, since a started file must finish.
+
+| Option | Verdict |
+| --- | --- |
+| A call per server | 960 connections and their probes at the leader, for every small registration too |
+| The site returns at a deadline, and calls the late files postponed | Their hashing would continue, and start a second time. |
+| **The leader names all unfinished batches in each call, and the site returns those that have finished** | Chosen. The site keeps only tasks, and starts any that it does not know, so a restart or a lost response needs no recovery. |
+
+## A full checksum queue
+
+`XrdXrootdJob` queues three times its `max` jobs, by default 12, and tells each further client to wait for 30 s. Sixty workers sent 160 at once.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed limit | Twelve would make 20,000 files take 170 s on a server that needs 0.1 s per lookup and has no queue. |
+| A limit per node | One per node is already 80 at a large site. |
+| Repeating a refused query at once | It keeps the queue full, and ignores the server's request. |
+| **A window at the leader, from 12 upward** | Chosen. It doubles with each round of batches, and is halved and fixed at the first refusal. |
+
+A timeout of 25 s makes the client report the wait of 30 s at once. The refused file goes to the end of the queue. At the window of 12, scans wait as the server asks, so a registration always ends.
+
+| 600 files, four workers, a real server whose program takes 50 ms; one run each, at a load of 20 to 45 | Before | After |
+| --- | --- | --- |
+| `max 4` | 59 s | 16.5 s |
+| `max 16` | 6.0 s | 3.2 s |
+| `max 400` | 11.5 s | 3.0 s |
+
+A query still asks for a checksum at each open, without such a window.

@@ -1,4 +1,4 @@
-"""The order and the limits of one storage root's reads for other nodes. See journal/slow-holders.md."""
+"""The order and the limits of one storage root's reads for other nodes. See journal/served-reads.md."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""What a worker keeps about each storage root that other nodes serve to it. See journal/slow-holders.md."""
+"""What a worker keeps about each storage root that other nodes serve to it. See journal/served-reads.md."""
 
 import asyncio
 import itertools
