@@ -59,7 +59,7 @@ Bytes for a column cache still pass through the daemons, as a URL's do: the cach
 
 ## The cost of a small request
 
-A holder takes about 0.6 ms for a request and 1.3 ms per MB, and no function has over 5% of that.
+A holder takes about 0.6 ms for a request and 1.3 ms per MB, with a flat profile.
 
 | Change | The holder's ms for 0.36 MB; the caller's | Decision |
 | --- | --- | --- |
