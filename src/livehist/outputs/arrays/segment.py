@@ -121,11 +121,6 @@ class ArraySegment:
         verify_spilled_buffers(self.buffers, self.known_checksum)
         return self.content
 
-    def validate(self) -> None:
-        check_format(compute_checksum(self.buffers) == self.known_checksum, "segment checksum")
-        validate_arrays([self.content])
-        self.release_pages()
-
     def store(self, array_bytes: int) -> "ArraySegment":
         """Return a copy in a buffer of its own, which spills unless all `array_bytes` of its array fit in memory."""
         data = store_buffers(self.read_buffers(), array_bytes)
@@ -193,6 +188,14 @@ class ComputedSegment(_DeferredSegment):
 
 Segment = ArraySegment | ArrivingSegment | ComputedSegment
 Addends = tuple[Segment, ...]
+
+
+def validate_segments(segments: Sequence[ArraySegment]) -> None:
+    for segment in segments:
+        check_format(compute_checksum(segment.buffers) == segment.known_checksum, "segment checksum")
+    validate_arrays([segment.content for segment in segments])
+    for segment in segments:
+        segment.release_pages()
 
 
 def list_missing_segments(segments: Sequence[Segment]) -> list[ArrivingSegment]:

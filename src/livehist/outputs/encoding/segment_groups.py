@@ -12,7 +12,13 @@ from msgspec import Struct
 
 from livehist.errors import ProtocolError
 from livehist.model.codec import Buffer
-from livehist.outputs.arrays.segment import ArraySegment, ArrivingSegment, count_tiles
+from livehist.outputs.arrays.segment import (
+    MAX_BATCH_LENGTH,
+    ArraySegment,
+    ArrivingSegment,
+    count_tiles,
+    validate_segments,
+)
 from livehist.outputs.encoding.array_codec import ArrayRecord, Size
 from livehist.outputs.encoding.sections import SectionReader, compute_padded_size, pad_sections
 from livehist.outputs.limits import MAX_DECODED_BYTES
@@ -73,12 +79,17 @@ class SegmentReader:
             raise ProtocolError(
                 f"the partial expands to {self._decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,} bytes"
             )
-        for record in records:
-            check_format(record.position == self.read_count and bool(self._missing), "segment position")
-            arriving, size = self._missing[-1], compute_padded_size(record.array.list_section_sizes())
-            check_format(0 < arriving.tile_count == count_tiles(record.array.length), "tile count")
-            check_format(size <= len(reader.remaining), "size")
-            segment = ArraySegment.from_buffer(arriving.mask, record.array, reader.read_section(size), record.checksum)
-            segment.validate()
-            self._missing.pop().segment = segment
-            self.read_count += 1
+        for start in range(0, len(records), MAX_BATCH_LENGTH):
+            batch = enumerate(records[start : start + MAX_BATCH_LENGTH])
+            validate_segments(segments := [self._read_segment(offset, record, reader) for offset, record in batch])
+            for segment in segments:
+                self._missing.pop().segment = segment
+                self.read_count += 1
+
+    def _read_segment(self, offset: int, record: SegmentRecord, reader: SectionReader) -> ArraySegment:
+        """`offset` counts from the first missing segment."""
+        check_format(record.position == self.read_count + offset and offset < len(self._missing), "segment position")
+        arriving, size = self._missing[-1 - offset], compute_padded_size(record.array.list_section_sizes())
+        check_format(0 < arriving.tile_count == count_tiles(record.array.length), "tile count")
+        check_format(size <= len(reader.remaining), "size")
+        return ArraySegment.from_buffer(arriving.mask, record.array, reader.read_section(size), record.checksum)
