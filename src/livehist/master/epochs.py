@@ -12,7 +12,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from livehist.control.flushing import SMALL_PARTIAL_BYTES, compute_transfer_timeout, estimate_transfer_seconds
+from livehist.control.flushing import (
+    SMALL_PARTIAL_BYTES,
+    SUBMASTER_BYTES_PER_SECOND,
+    compute_transfer_timeout,
+    estimate_transfer_seconds,
+)
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.flush_statistics import FlushStatistics
 from livehist.model.job_directives import FlushOrder
@@ -35,6 +40,7 @@ MIN_STRAGGLER_TIMEOUT_SECONDS = 1.5
 SAMPLE_BYTES_PER_SECOND = 6e6
 MAX_SAMPLE_BYTES_PER_SECOND = 30e6  # Applies where the lower rate would exceed the next limit.
 MAX_SAMPLE_DUTY_CYCLE = 1 / 3  # A sample that arrives this much faster than that rate assumes is followed sooner.
+MAX_POSTPONED_CYCLES = 2  # After one, a job that is a little late would get its sample just before its end.
 MAX_SAMPLE_INTERVAL_SECONDS = 3.5  # Keeps the gap between views under 5 s.
 # These intervals keep it so across a failover. Each applies while all samples stay within its bytes per second.
 FAILOVER_SAMPLE_LIMITS = ((1.5, 45e6), (2.0, 110e6))
@@ -81,7 +87,7 @@ class FlushSchedule:
         self._straggler_epoch_count = 0
         self._sample_site = ""  # That of the last sample, until its batch arrives.
         self._next_review_at = self._next_sample_at = -math.inf
-        self._sample_cycle_seconds = 0.0  # For a huge result, the interval that its last sample's speed allows.
+        self._sample_cycle_seconds = 0.0  # The interval that its last sample's speed allows.
 
     def get_order(self, site: str) -> FlushOrder:
         return self._sites[site].order
@@ -99,8 +105,7 @@ class FlushSchedule:
             self._sample_site, sampled_at = "", self._sites[site].sampled_at
             interval = max(MAX_SAMPLE_INTERVAL_SECONDS, (now - sampled_at) / MAX_SAMPLE_DUTY_CYCLE)
             self._next_sample_at = min(self._next_sample_at, sampled_at + interval)
-            is_huge = self.sample_bytes > MAX_SAMPLE_INTERVAL_SECONDS * MAX_SAMPLE_BYTES_PER_SECOND
-            self._sample_cycle_seconds = interval * is_huge
+            self._sample_cycle_seconds = interval
 
     def tick(self, job_count: int, now: float, silent_sites: Container[str] = ()) -> None:
         if self._sample_site in silent_sites:  # Another site must provide the next view.
@@ -157,9 +162,11 @@ class FlushSchedule:
                 self._send_order(name, replace(order, epoch=epoch, is_draining=is_draining), now)
 
     def _is_sample_due(self, now: float) -> bool:
-        """A huge sample is postponed once if its commit would still be running when the final batch arrives."""
-        is_ending = self._job.finish_seconds < self._sample_cycle_seconds
-        return now >= self._next_sample_at + is_ending * self._sample_cycle_seconds
+        """A huge sample is postponed if its commit would still be running when the final batch arrives."""
+        is_huge = self.sample_bytes > MAX_SAMPLE_INTERVAL_SECONDS * MAX_SAMPLE_BYTES_PER_SECOND
+        seconds = self._sample_cycle_seconds or self.sample_bytes / SUBMASTER_BYTES_PER_SECOND / MAX_SAMPLE_DUTY_CYCLE
+        is_ending = is_huge and self._job.finish_seconds < seconds
+        return now >= self._next_sample_at + is_ending * MAX_POSTPONED_CYCLES * seconds
 
     def _is_draining(self) -> bool:
         """Return whether every chunk that can be read has started, so that an idle site will get no other."""
@@ -216,7 +223,7 @@ class FlushSchedule:
             self._draining_since = now
             self._straggler_epoch_count += 1
             return True
-        if now < self._stall_checked_at + EPOCH_INTERVAL_SECONDS:
+        if now < self._stall_checked_at + max(EPOCH_INTERVAL_SECONDS, estimate_transfer_seconds(result_bytes)):
             return False
         slot_seconds = self._job.usage.slot_seconds
         added_seconds = slot_seconds - self._stall_slot_seconds

@@ -85,18 +85,24 @@ def test_unwatched_large_result_has_fewer_epochs():
 
 
 @pytest.mark.parametrize(
-    ("transfer_seconds", "finish_seconds", "expected_seconds"), [(4, 99, 12), (30, 99, 67), (4, 10, 24)]
+    ("transfer_seconds", "finish_seconds", "expected_seconds"), [(4, 99, 12), (30, 99, 67), (4, 10, 36)]
 )
 def test_next_sample_of_a_huge_result_follows_the_speed_of_the_last(transfer_seconds, finish_seconds, expected_seconds):
     job, schedule = start_schedule(1_999_000_000)
-    job.finish_seconds = finish_seconds
     schedule.epoch_interval, schedule._detect_stall, times = 1000, lambda *_: False, []
     for now in range(100):
         schedule.tick(1, now)
         times += [now] * (sum(schedule.get_order(name).sample for name in "ab") - len(times))
         if now == 1 + transfer_seconds:
             schedule.record_batch("a", now)
+            job.finish_seconds = finish_seconds
     assert times[:2] == [1, 1 + expected_seconds]
+
+
+def test_huge_result_of_a_job_that_is_about_to_end_has_no_sample_and_no_stall_between_its_runs():
+    job, schedule = start_schedule(2_000_000_000)
+    job.finish_seconds = 10
+    assert [(order.epoch, order.sample) for order in run_schedule(job, schedule, 20, slot_count=0)] == [(0, 0)] * 2
 
 
 def test_job_without_progress_has_an_epoch():
