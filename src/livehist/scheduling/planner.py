@@ -58,6 +58,7 @@ class Planner(Generic[J]):
         self._waiting_jobs: set[J] = set()  # Those whose last plan had no chunks.
         self._overdue_times: dict[J, float] = {}  # Since when each job has had overdue chunks.
         self._planned_at = -math.inf
+        self._loaded_children: dict[J, list[str]] = {}  # Those at which each job has an entry in `_backlogs`.
         self._backlogs: defaultdict[str, dict[J, float]] = defaultdict(dict)  # By child: each job's seconds per slot.
 
     def request_plan(self, job: J, due_at: float, is_optional: bool = False) -> None:
@@ -74,8 +75,7 @@ class Planner(Generic[J]):
         self._requested_jobs.discard(job)
         self._waiting_jobs.discard(job)
         self._overdue_times.pop(job, None)
-        for backlogs in self._backlogs.values():
-            backlogs.pop(job, None)
+        self._take_backlogs(job)
 
     @property
     def may_borrow(self) -> bool:
@@ -118,9 +118,10 @@ class Planner(Generic[J]):
         replicas: ReplicaBalancer | None = None,
     ) -> Stragglers:
         """Update `job.planned` and `job.recalled`."""
+        own_backlogs = self._take_backlogs(job)
         for candidate in candidates:
             backlogs = self._backlogs[candidate.name]
-            own_seconds = max(backlogs.pop(job, 0.0), BUSY_SECONDS)
+            own_seconds = max(own_backlogs.get(candidate.name, 0.0), BUSY_SECONDS)
             self._budget -= min(len(backlogs), MAX_SAMPLED_BACKLOGS) // BACKLOGS_PER_COST
             scale = max(1.0, len(backlogs) / MAX_SAMPLED_BACKLOGS)
             for other, seconds in itertools.islice(backlogs.items(), MAX_SAMPLED_BACKLOGS):
@@ -131,9 +132,9 @@ class Planner(Generic[J]):
         placement.update_plan(2 * len(candidates) // max(1, len(self._due_times)), replicas, now)
         self._budget -= min(job.unfinished_count // CHUNKS_PER_COST, MAX_CHUNK_COST)
         self._budget -= COST_PER_PLAN + len(candidates) + COST_PER_STEP * placement.step_count
-        for candidate in candidates:
-            if candidate.slot_seconds:
-                self._backlogs[candidate.name][job] = candidate.slot_seconds / candidate.slot_count
+        for candidate in (loaded := [item for item in candidates if item.slot_seconds]):
+            self._backlogs[candidate.name][job] = candidate.slot_seconds / candidate.slot_count
+        self._loaded_children[job] = [item.name for item in loaded]
         finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
         self._requested_jobs.discard(job)
         (self._waiting_jobs.discard if finish_times else self._waiting_jobs.add)(job)
@@ -152,6 +153,9 @@ class Planner(Generic[J]):
         replicable &= readable
         duplicates = list(placement.iter_duplicates(replicable, allows_busy)) if replicable else []
         return Stragglers(overdue, duplicates or self._duplicate_waiting_chunks(job, placement, readable - overdue))
+
+    def _take_backlogs(self, job: J) -> dict[str, float]:
+        return {name: self._backlogs[name].pop(job) for name in self._loaded_children.pop(job, ())}
 
     def _duplicate_waiting_chunks(self, job: J, placement: Placement, readable: BitMap) -> list[tuple[str, BitMap]]:
         """A worker that has run out of chunks takes back those that its readers wait for, or that cost it little."""

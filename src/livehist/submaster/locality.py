@@ -71,19 +71,28 @@ class Locality:
     def compute_stored_chunks(self, job: SiteJob, worker: Child) -> BitMap:
         return unite_roots(job.chunks_by_root, worker.capacity.servers_by_root)
 
-    def compute_partner_chunks(self, job: SiteJob) -> defaultdict[str, BitMap]:
-        """Return, by worker, the chunks on the storage roots of which it is a partner."""
+    def list_holding_workers(self, job: SiteJob, chunks: BitMap) -> list[str]:
+        roots = (root for root, stored in job.chunks_by_root.items() if stored.intersect(chunks))
+        return [name for root in roots for name in self.workers_by_root.get(root, ())]
+
+    def compute_partner_chunks(self, job: SiteJob, unfinished: BitMap) -> defaultdict[str, BitMap]:
+        """Return, by worker, the chunks on the storage roots of which it is a partner, if any is `unfinished`."""
         chunks_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
         workers_per_chunk = len(self._worker_keys) / max(1, job.granted_counts.total())
         for root, chunk_count in job.granted_counts.items():
-            if chunks := job.chunks_by_root.get(root) or job.remote_chunks_by_root[root] & job.cross_site:
+            chunks = job.chunks_by_root.get(root) or job.remote_chunks_by_root[root] & job.cross_site
+            if chunks.intersect(unfinished):
                 partner_count = max(constants.PARTNER_COUNT, round(2 * chunk_count * workers_per_chunk))
                 for name in self._list_partners(root, min(partner_count, constants.PARTNER_COUNT * chunk_count)):
                     chunks_by_worker[name] |= chunks
         return chunks_by_worker
 
     def compute_readable_chunks(self, job: SiteJob) -> BitMap:
-        return self.compute_common_chunks(job) | job.cross_site | unite_roots(job.chunks_by_root, self.workers_by_root)
+        return (
+            self.compute_common_chunks(job)
+            | job.cross_site
+            | unite_roots(job.chunks_by_root, filter(self.workers_by_root.__contains__, job.chunks_by_root))
+        )
 
     def select_duplicable_chunks(self, job: SiteJob, chunks: BitMap, now: float) -> BitMap:
         """Return those of `chunks` with a responsive replica that is not known to be slow, or is their only one."""

@@ -1,8 +1,9 @@
 """The part of a sub-master that assigns packets to its workers."""
 
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from pyroaring import BitMap
 
@@ -29,6 +30,7 @@ from livehist.submaster.site_job import SiteJob
 from livehist.submaster.step_locations import StepLocations
 
 MAX_IDLE_SLOTS_PER_CHUNK = 31
+MIN_SPARE_WORKER_COUNT = 4
 MAX_IDLE_FRACTION = 0.01  # Of the slots of a site that counts as full.
 
 
@@ -49,6 +51,7 @@ class Packetizer(OutputCollector):
         self._requeued_jobs: list[SiteJob] = []  # Those of which the current report gives up chunks.
         self._failure_events: list[JobEvents] = []
         self._idle_slot_count = 0  # As of the last tick.
+        self._workers_by_load: list[str] = []  # Those with the most idle slots are first.
         self._step_locations = StepLocations()
 
     def fail_job(self, job_id: str, error: Exception) -> None:
@@ -256,9 +259,11 @@ class Packetizer(OutputCollector):
     def _announce_idle_slots(self) -> None:
         """Workers then divide costly chunks, whose subchunks can move to those slots."""
         had_idle_slots = self._idle_slot_count > 0
-        self._idle_slot_count = sum(
-            max(0, item.slot_count - item.report.busy_slot_count) for item in self.children.values()
-        )
+        idle_counts = {
+            name: max(0, item.slot_count - item.report.busy_slot_count) for name, item in self.children.items()
+        }
+        self._idle_slot_count = sum(idle_counts.values())
+        self._workers_by_load = sorted(idle_counts, key=idle_counts.__getitem__, reverse=True)
         for job in self.jobs.values() if had_idle_slots or self._idle_slot_count else ():
             if job.ledger.holders and (count := self._count_idle_slots_per_chunk(job)) != job.idle_slots_per_chunk:
                 job.idle_slots_per_chunk = count
@@ -300,7 +305,9 @@ class Packetizer(OutputCollector):
         readable = job.ledger.owned - (job.returning - waiting) - job.reserved
         overdue, duplicates = self._planner.plan_job(job, candidates, readable, overdue_by_worker, now)
         # With overlapping attempts, a round of failed starts would not end before it had reached every worker again.
-        for name, chunks in () if job.startup_failures.have_all_failed(self._list_active_workers(job)) else duplicates:
+        if duplicates and job.startup_failures.have_all_failed(self._list_active_workers(job)):
+            duplicates = []
+        for name, chunks in duplicates:
             # Another site may have a healthy replica. Another partner would wait for the same source at the other site.
             if chunks := self.locality.select_duplicable_chunks(job, chunks, now) - (job.cross_site & waiting):
                 job.issued_at = now
@@ -315,9 +322,14 @@ class Packetizer(OutputCollector):
         self._duplicate_unstarted_chunk(job, now)
 
     def _build_candidates(self, job: SiteJob, now: float) -> list[Candidate]:
-        common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job)
+        unfinished = job.ledger.owned - job.ledger.claimed - job.ledger.received
+        common, nearby = self.locality.compute_common_chunks(job), self.locality.compute_partner_chunks(job, unfinished)
+        if common.intersect(unfinished) or job.startup_failures.has_failures or job.chunk_failures.chunks:
+            names = job.startup_failures.list_usable_workers(self._list_active_workers(job), now)
+        else:
+            names = self._list_involved_workers(job, unfinished, nearby)
         candidates = []
-        for name in job.startup_failures.list_usable_workers(self._list_active_workers(job), now):
+        for name in names:
             worker = self.children[name]
             local = common.union(self.locality.compute_stored_chunks(job, worker), nearby[name] & job.cross_site)
             candidates.append(build_candidate(worker, local, nearby[name], now))
@@ -327,6 +339,20 @@ class Packetizer(OutputCollector):
             candidate.excluded = exclusions[candidate.name]
             candidate.local -= candidate.excluded
         return candidates
+
+    def _list_involved_workers(self, job: SiteJob, unfinished: BitMap, partners: Iterable[str]) -> list[str]:
+        """Return the workers that have or store the `unfinished` chunks, their partners, and enough idle others.
+
+        A plan of a trial, of a job's tail or of a concentrated job then costs no more at a larger site.
+        """
+        holders = filter(job.is_working, job.ledger.holders)
+        names = {*job.planned, *holders, *self.locality.list_holding_workers(job, unfinished), *partners}
+        others = (name for name in self._workers_by_load if name not in names)
+        names.update(
+            list(itertools.islice(others, MIN_SPARE_WORKER_COUNT + min(len(unfinished), self._idle_slot_count)))
+        )
+        involved = [name for name in self.children if name in names and self._can_run(name, job)]
+        return involved if len(involved) >= MIN_SPARE_WORKER_COUNT else self._list_active_workers(job)
 
     def _should_only_serve(self, job: SiteJob, candidate: Candidate) -> bool:
         """Return whether a slow worker would spend less time on serving its chunks than on processing them."""

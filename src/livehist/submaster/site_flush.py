@@ -19,6 +19,7 @@ DELIVERY_OVERHEAD_SECONDS = 0.005  # A worker's time per partial, beside that fo
 BATCH_SECONDS = 2.0  # Beside two transfers. What has arrived by then is sealed, so that views stay within 5 s.
 MAX_BATCH_INTERVAL_SECONDS = 2.5  # While many large partials are being delivered directly.
 MIN_LATE_SECONDS = 1.25  # Of silence, after which a flush goes on without a worker. Two heartbeats fit in it.
+LATE_CHECK_SECONDS = 0.04  # Less than a tick. A check after each report would take quadratic time.
 LATE_TIMEOUT_FRACTION = 0.2  # Of a transfer's timeout, if that is more. Splitting a large partial delays heartbeats.
 
 
@@ -40,7 +41,7 @@ class SiteFlush:
         self.allows_rounds = job.spec.options.merge_tree
         self.merging_bytes = 0  # Of delivered partials.
         self.unsealed_bytes = 0  # Of their sum.
-        self._sealed_at = -math.inf
+        self._sealed_at = self._late_check_at = -math.inf
         self._order = FlushOrder(term=0)
         self.reason: FlushReason | None = None  # That of the next batch.
         self._deadline = math.inf
@@ -121,7 +122,10 @@ class SiteFlush:
             self._await_chunks(ledger.claimed, FlushReason.FINAL, now)
         for name in self._select_early_workers(now):
             self.early |= self.job.compute_confirmed_claims(name)
-        for name, holder in ledger.holders.items() if self.awaited else ():
+        if not self.awaited or now < self._late_check_at:
+            return
+        self._late_check_at = now + LATE_CHECK_SECONDS
+        for name, holder in ledger.holders.items():
             if holder.claimed.intersect(self.awaited) and is_late(name):
                 self.awaited -= holder.claimed
                 self._late_workers[name] = self.reason or FlushReason.EPOCH

@@ -33,6 +33,10 @@ class StartupFailures:
     def is_failing(self) -> bool:
         return self._failing_since < math.inf
 
+    @property
+    def has_failures(self) -> bool:
+        return bool(self._by_worker)
+
     def has_failed(self, worker: str) -> bool:
         return worker in self._by_worker
 

@@ -26,6 +26,8 @@ from livehist.worker.output_machine import OutputCommand, OutputMachine
 from livehist.worker.submaster_search import SubmasterSearch
 
 HEARTBEAT_SECONDS = 0.6
+PROGRESS_SECONDS = 2.5 * HEARTBEAT_SECONDS  # Between the reports of a long job's mere progress, among many jobs.
+MAX_PROMPT_JOB_COUNT = 2
 FIRST_ATTACH_TIMEOUT_SECONDS = 20.0  # The site's own sub-master may still be starting.
 NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 
@@ -223,10 +225,17 @@ class WorkerMachine:
         return now - self.uplink.reported_at >= HEARTBEAT_SECONDS
 
     def _select_aged_jobs(self, job_reports: dict[str, JobReport], now: float) -> set[str]:
-        """Return the jobs to omit: those whose runs have merely aged, except the stalest if it is a heartbeat old."""
+        """Return the jobs to omit: those whose runs have merely aged, except the stalest if it is a heartbeat old.
+
+        Among many jobs, the mere progress of a long one is omitted too, since the sub-master's work is per job.
+        """
         times = {key: self._covered_times[key] for key, item in job_reports.items() if self._has_only_aged(key, item)}
         if times and now - times[stalest := min(times, key=times.__getitem__)] >= HEARTBEAT_SECONDS:
             del times[stalest]
+        for job_id, job_report in job_reports.items() if len(job_reports) > MAX_PROMPT_JOB_COUNT else ():
+            covered_at = self._covered_times.get(job_id, -math.inf)
+            if now < covered_at + PROGRESS_SECONDS and self._has_only_progressed(job_id, job_report):
+                times[job_id] = covered_at
         self._covered_times = dict.fromkeys(job_reports, now) | times
         return set(times)
 
@@ -236,6 +245,21 @@ class WorkerMachine:
             return False
         backlog = replace(previous.backlog, started_seconds=job_report.backlog.started_seconds)
         return replace(previous, backlog=backlog) == job_report
+
+    def _has_only_progressed(self, job_id: str, job_report: JobReport) -> bool:
+        """Return whether the sub-master would only confirm some more small outputs, and issue no packet."""
+        previous, backlog = self.uplink.get_job_report(job_id), job_report.backlog
+        if previous is None or previous.backlog is None or backlog is None:
+            return False
+        return (
+            self._queues[job_id].priority < LONG_JOB_PRIORITY
+            and 0 < job_report.ready_bytes < SMALL_PARTIAL_BYTES
+            and 2 * len(backlog.queued) > len(previous.backlog.queued) > 0
+            and not (backlog.overdue or backlog.waiting or previous.backlog.overdue or previous.backlog.waiting)
+            and not (job_report.is_sending or previous.is_sending)
+            and previous.finished.issubset(job_report.finished)
+            and previous.working | previous.finished == job_report.working | job_report.finished
+        )
 
     def has_chunks(self) -> bool:
         return any(queue.has_chunks for queue in self._queues.values()) or self.held.has_chunks()
