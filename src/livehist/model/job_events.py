@@ -55,7 +55,6 @@ class JobEvents(Struct, array_like=True):
     profile: Profile | None = None
     progress_by_worker: dict[str, tuple[int, float]] = {}
     extra_weight: int = 0
-    wait_ratio_by_root: dict[str, float] = {}  # See `RootWaits`.
 
     def add_waiting(self, reason: WaitReason, seconds: float) -> None:
         if seconds > 0:
@@ -79,7 +78,6 @@ class JobEvents(Struct, array_like=True):
             self.progress_by_worker[worker] = previous_weight + weight, previous_seconds + seconds
         self.cost_factors |= other.cost_factors
         self.is_slow_by_root |= other.is_slow_by_root
-        self.wait_ratio_by_root |= other.wait_ratio_by_root
         if other.profile is not None:
             self.profile = self.profile or Profile()
             self.profile.add(other.profile)

@@ -246,9 +246,6 @@ class ChunkQueue:
         root, *other_roots = {chunk.file.replicas[0] for chunk in chunks}
         if not (other_roots or run.packet.assignment.servers or is_url(root)):  # A busy file service is no slow disk.
             events.is_slow_by_root = {root: is_slow(wait_seconds, expected_seconds, reference.is_measured)}
-            events.wait_ratio_by_root = {
-                root: max(0.0, wait_seconds) / (max(0.0, cpu_seconds) + constants.WORKER_MOVE_SECONDS)
-            }
         unexplained_seconds = usage.slot_seconds - usage.cpu_seconds - sum(events.waiting_seconds.values())
         idle_seconds = min(usage.read_seconds, unexplained_seconds)
         if run.packet.assignment.is_cross_site:

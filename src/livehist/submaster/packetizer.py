@@ -163,18 +163,8 @@ class Packetizer(OutputCollector):
             self._record_startup_error(job, worker, events.startup_error, now)
         elif events.usage.chunk_count:
             job.startup_failures.record_attempt(worker.name)
-        for root, wait_ratio in events.wait_ratio_by_root.items():
-            if (
-                len(self.locality.workers_by_root.get(root, ())) > 1
-            ):  # The leader knows the rate of a worker's own disk.
-                job.root_waits.record_sample(root, wait_ratio)
         for root, is_slow in events.is_slow_by_root.items():
-            if not is_slow and job.root_waits.is_lagging(root):
-                self._classify_root(job, root, True, now - constants.SLOW_ROOT_RETRY_SECONDS + 3)
-                job.root_waits._samples.pop(root)
-            else:
-                self._classify_root(job, root, is_slow, now)
-        events.is_slow_by_root, events.wait_ratio_by_root = {}, {}  # The leader needs neither.
+            self._classify_root(job, root, is_slow, now)
         retried_kinds = (FailureKind.READ, FailureKind.CRASH)
         if kinds := {item.chunk_index: item.kind for item in events.failures if item.kind in retried_kinds}:
             worker_count = len(self._list_active_workers(job))

@@ -14,7 +14,6 @@ from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.model.subchunks import Division, select_subchunks
 from livehist.scheduling.job import PlannedJob
-from livehist.scheduling.root_waits import RootWaits
 from livehist.submaster.chunk_failures import ChunkFailures
 from livehist.submaster.startup_failures import StartupFailures
 
@@ -42,7 +41,6 @@ class SiteJob(PlannedJob):
         self.idle_slots_per_chunk = 0  # As its workers were last told.
         self.overdue = BitMap()
         self.contested = BitMap()  # Another site may hold these too, so they are merged only once the master agrees.
-        self.root_waits = RootWaits()
         self.slow_roots: dict[str, float] = {}  # The time until which each storage root is avoided.
 
     @property
