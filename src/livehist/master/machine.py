@@ -127,7 +127,7 @@ class MasterMachine(Parent[ClusterJob]):
     def _add_job(self, job: ClusterJob, now: float) -> None:
         self.jobs[job.spec.id] = job
         self._job_counts[job.spec.user] += 1
-        job.delivered_at = now
+        job.delivered_at = job.progressed_at = now
         if self._sites_without_report:
             self._record_stage(job, f"waiting for the sites to attach to the new leader {self._address}")
         job.costs = self._history.get_costs(job.spec.user, job.query_name)
@@ -282,6 +282,7 @@ class MasterMachine(Parent[ClusterJob]):
         job.costs.update_factors(events.cost_factors)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
+            job.progressed_at = now
             job.availability.set_startable(site.name, True)
             is_first = not job.estimator.has_samples
             job.estimator.add_sample(site.name, site.slot_count, events, self.read_seconds_per_byte)

@@ -36,6 +36,7 @@ class PlannedJob:
         self.withheld_seconds = 0.0  # For which its packets waited for full workers, since its last events.
         self.issued_at, self.issued_seconds = -math.inf, 1.0  # Of its last packet at the site.
         self.used_seconds = 0.0  # Its slot time so far. Known only to the leader.
+        self.progressed_at = math.inf  # When a chunk last ended, or else the job began. Known only to the leader.
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,8 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 LENGTH_CLASS_COUNT = 7  # Each spans a factor of 4 in a job's remaining time.
+STARVATION_SECONDS = 1.5
+MAX_PROMOTED_PRIORITY = 2000.0  # That of a job of 0.17 s. Trials still preempt it.
 MAX_USER_UPDATES_PER_SECOND = 400  # Bounds the leader's CPU time.
 
 
@@ -52,7 +55,8 @@ class Priorities:
         for user, items in jobs_by_user.items():
             lengths = self._lengths_by_user[user] = np.array(list(map(self._estimate_length, items)))
             self._divide_user_priority([items[index] for index in lengths.argsort(kind="stable")])
-        self._reserve_slots([job for items in jobs_by_user.values() for job in items])
+        self._reserve_slots(unfinished_jobs := [job for items in jobs_by_user.values() for job in items])
+        self._promote_starved_job(unfinished_jobs, now)
 
     def compute_priority(self, job: PlannedJob) -> float:
         """Return the priority of `job` before it is divided among its user's jobs.
@@ -84,6 +88,26 @@ class Priorities:
         for job, width in zip(jobs, widths, strict=True):
             fraction = min(1 / self.slot_count, constants.RESERVED_FRACTION / len(jobs)) / width
             job.priority = max(job.priority, total * min(fraction, constants.RESERVED_FRACTION))
+
+    def _promote_starved_job(self, jobs: list[PlannedJob], now: float) -> None:
+        """While short jobs fill all slots, the job that has waited longest for a chunk to end competes with them.
+
+        Its floor is spread over all workers, where each new short job suspends its runs. A user with a lead waits.
+        """
+        short_jobs = sorted((job for job in jobs if job.is_short), key=attrgetter("priority"), reverse=True)
+        widths = itertools.accumulate(map(self._compute_width, short_jobs))
+        if (marginal := next((job for job, width in zip(short_jobs, widths, strict=True) if width >= 1), None)) is None:
+            return
+        leading_users = {user for user, leads in self._leads.items() if leads[-1] > STARVATION_SECONDS}
+        starved = (
+            job
+            for job in jobs
+            if now - job.progressed_at > STARVATION_SECONDS
+            and job.ledger.holders
+            and job.spec.user not in leading_users
+        )
+        if job := min(starved, key=attrgetter("progressed_at"), default=None):
+            job.priority = max(job.priority, min(marginal.priority, MAX_PROMOTED_PRIORITY))
 
     def _compute_width(self, job: PlannedJob) -> float:
         """Return the fraction of the slots that `job` can use."""
