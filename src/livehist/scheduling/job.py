@@ -70,6 +70,11 @@ class PlannedJob:
         seconds = chunk_count * self.table.mean_weight * self.estimator.mean_seconds_per_weight
         return max(seconds, sum(self.get_backlog(name).started_seconds for name in self.ledger.holders))
 
+    def compute_starved_seconds(self, now: float) -> float:
+        """Return for how long no chunk has ended, although its children have unstarted ones."""
+        has_queued = any(self.get_backlog(name).queued for name in self.ledger.holders)
+        return max(0.0, now - self.progressed_at) if has_queued else 0.0
+
     def is_working(self, child: str) -> bool:
         holder = self.ledger.holders.get(child)
         return holder is not None and bool(holder.unconfirmed or holder.reported.working)

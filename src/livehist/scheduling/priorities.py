@@ -94,19 +94,20 @@ class Priorities:
 
         Its floor is spread over all workers, where each new short job suspends its runs. A user with a lead waits.
         """
-        short_jobs = sorted((job for job in jobs if job.is_short), key=attrgetter("priority"), reverse=True)
+        short_jobs = sorted(
+            (job for job in jobs if job.priority > constants.SHORT_JOB_PRIORITY),
+            key=attrgetter("priority"),
+            reverse=True,
+        )
         widths = itertools.accumulate(map(self._compute_width, short_jobs))
         if (marginal := next((job for job, width in zip(short_jobs, widths, strict=True) if width >= 1), None)) is None:
             return
         leading_users = {user for user, leads in self._leads.items() if leads[-1] > STARVATION_SECONDS}
-        starved = (
-            job
-            for job in jobs
-            if now - job.progressed_at > STARVATION_SECONDS
-            and job.ledger.holders
-            and job.spec.user not in leading_users
-        )
-        if job := min(starved, key=attrgetter("progressed_at"), default=None):
+        seconds_by_job = {job: job.compute_starved_seconds(now) for job in jobs if job.spec.user not in leading_users}
+        if (
+            seconds_by_job
+            and seconds_by_job[job := max(seconds_by_job, key=seconds_by_job.__getitem__)] > STARVATION_SECONDS
+        ):
             job.priority = max(job.priority, min(marginal.priority, MAX_PROMOTED_PRIORITY))
 
     def _compute_width(self, job: PlannedJob) -> float:

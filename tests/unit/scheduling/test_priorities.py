@@ -26,6 +26,10 @@ class FakeJob:
     unfinished_count: int
     priority: float = 1.0
     used_seconds: float = 0.0
+    starved_seconds: float = 0.0
+
+    def compute_starved_seconds(self, now):
+        return self.starved_seconds
 
     def estimate_remaining_seconds(self):
         return self.slot_seconds
@@ -174,3 +178,19 @@ def test_stalled_jobs_lend_their_slot_until_their_bytes_arrive():
     assert find_active_queue(0.3) is queues[2]
     queues[2].runs[0].is_stalled = queues[1].runs[0].is_stalled = False
     assert find_active_queue(0.4) is queues[1]
+
+
+@pytest.mark.parametrize(
+    ("starved_seconds", "short_chunk_count", "used_seconds", "expected"),
+    [(2.0, 4, 0.0, True), (1.0, 4, 0.0, False), (2.0, 3, 0.0, False), (2.0, 4, 10.0, False)],
+)
+def test_starved_job_competes_only_with_short_jobs_that_fill_the_cluster_and_only_without_a_lead(
+    starved_seconds, short_chunk_count, used_seconds, expected
+):
+    priorities = Priorities()
+    priorities.slot_count = 4
+    short = FakeJob(replace(SPEC, user="alice"), 1.0, short_chunk_count)
+    long = FakeJob(replace(SPEC, user="bob"), 1000.0, 1000, starved_seconds=starved_seconds)
+    priorities.charge_user(long, used_seconds)
+    priorities.update_priorities([short, long], now=0.1)
+    assert (long.priority == short.priority) == expected

@@ -13,6 +13,7 @@ from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
 from livehist.scheduling import packets
 from livehist.scheduling.constants import PARTNER_COUNT
+from livehist.scheduling.planner import Planner
 from livehist.submaster.machine import SubmasterMachine
 from tests.unit.scheduling_fakes import (
     CHUNK_WEIGHT,
@@ -247,11 +248,11 @@ def test_partners_are_few_and_change_only_for_the_roots_of_a_lost_partner():
     machine, workers = start_site(names := [f"worker{index}" for index in range(40)])
     spec, plan = build_job([[name] for name in names] * 5)
     job, locality = grant_chunks(machine, workers, spec, plan.chunks, now=0.0), machine.packetizer.locality
-    before = locality.compute_partner_chunks(job)
+    before = locality.compute_partner_chunks(job, job.ledger.owned)
     assert sum(map(len, before.values())) == PARTNER_COUNT * len(plan.chunks)
     assert max(map(len, before.values())) <= 3 * PARTNER_COUNT * 5
     locality.remove_worker(machine.packetizer.children[names[0]])
-    after = locality.compute_partner_chunks(job)
+    after = locality.compute_partner_chunks(job, job.ledger.owned)
     assert all(before[name] <= after[name] <= before[name] | before[names[0]] for name in names[1:])
 
 
@@ -288,3 +289,19 @@ def test_similar_chunks_on_shared_storage_are_divided_equally(worker_names, chun
     chunks = [replace(chunk, stop=100 * ((chunk.index + offset) % 3) + 10) for chunk in plan.chunks]
     grant_chunks(machine, workers, spec, chunks, 0.0, chunk_seconds=0.7)
     assert {len(worker.assigned) for worker in workers} == {chunk_count // len(workers)}
+
+
+def test_plan_of_a_trial_examines_few_workers_of_a_large_site(monkeypatch):
+    machine, workers = start_site(["a", *(f"worker{index}" for index in range(100))])
+    plan_job, candidate_counts = Planner.plan_job, []
+
+    def count_candidates(planner, job, candidates, *arguments):
+        candidate_counts.append(len(candidates))
+        return plan_job(planner, job, candidates, *arguments)
+
+    monkeypatch.setattr(Planner, "plan_job", count_candidates)
+    spec, plan = build_job("aa")
+    machine.tick(0.0)
+    grant_chunks(machine, workers, spec, plan.chunks, now=0.0)
+    machine.tick(0.1)
+    assert 1 < max(candidate_counts) < 20

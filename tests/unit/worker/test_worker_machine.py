@@ -254,3 +254,17 @@ def test_run_is_overdue_only_if_a_duplicate_could_be_faster(cpu_seconds, expecte
     machine.take_commands(now=10.0)
     run.cpu_seconds = cpu_seconds
     assert run.is_overdue(now=10.0) == expected
+
+
+@pytest.mark.parametrize(("users", "expected"), [("ab", [True, True, True]), ("abc", [False, False, True])])
+def test_worker_with_many_jobs_reports_the_mere_progress_of_a_long_job_with_every_third_heartbeat(users, expected):
+    packets = {user: build_packet(range(100), 1.0, user)[user] for user in users}
+    machine, [run] = start_worker(packets, priorities=dict.fromkeys(users, 1e-6) | {"a": 1.0})
+    is_reported = []
+    for now in (0.7, 1.4, 2.1):
+        finish_run(machine, run)
+        machine.tick(now, is_stalled=False)
+        commands = machine.take_commands(now)
+        [run] = [command.run for command in commands if isinstance(command, StartRun)]
+        is_reported += ["a" in command.message.job_reports for command in commands if isinstance(command, Send)]
+    assert is_reported == expected
