@@ -282,7 +282,7 @@ class MasterMachine(Parent[ClusterJob]):
         job.costs.update_factors(events.cost_factors)
         if events.weight:
             self._record_stage(job, f"first packet finished at {site.name}")
-            job.progressed_at = now
+            job.progressed_at, job.progress_seconds = now, job.used_seconds
             job.availability.set_startable(site.name, True)
             is_first = not job.estimator.has_samples
             job.estimator.add_sample(site.name, site.slot_count, events, self.read_seconds_per_byte)

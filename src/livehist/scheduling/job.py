@@ -36,7 +36,8 @@ class PlannedJob:
         self.withheld_seconds = 0.0  # For which its packets waited for full workers, since its last events.
         self.issued_at, self.issued_seconds = -math.inf, 1.0  # Of its last packet at the site.
         self.used_seconds = 0.0  # Its slot time so far. Known only to the leader.
-        self.progressed_at = math.inf  # When a chunk last ended, or else the job began. Known only to the leader.
+        # Also known only to the leader: when a chunk last ended or else the job began, and `used_seconds` at that time.
+        self.progressed_at, self.progress_seconds = math.inf, 0.0
         self.planned: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.recalled: dict[str, BitMap] = {}
         self.non_local = BitMap()
@@ -70,10 +71,11 @@ class PlannedJob:
         seconds = chunk_count * self.table.mean_weight * self.estimator.mean_seconds_per_weight
         return max(seconds, sum(self.get_backlog(name).started_seconds for name in self.ledger.holders))
 
-    def compute_starved_seconds(self, now: float) -> float:
-        """Return for how long no chunk has ended, although its children have unstarted ones."""
+    def compute_starved_seconds(self, max_slot_seconds: float, now: float) -> float:
+        """Return for how long no chunk has ended, unless none is queued or the job has had `max_slot_seconds` since."""
         has_queued = any(self.get_backlog(name).queued for name in self.ledger.holders)
-        return max(0.0, now - self.progressed_at) if has_queued else 0.0
+        is_starved = has_queued and self.used_seconds - self.progress_seconds < max_slot_seconds
+        return max(0.0, now - self.progressed_at) if is_starved else 0.0
 
     def is_working(self, child: str) -> bool:
         holder = self.ledger.holders.get(child)

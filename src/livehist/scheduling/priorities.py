@@ -102,8 +102,13 @@ class Priorities:
         widths = itertools.accumulate(map(self._compute_width, short_jobs))
         if (marginal := next((job for job, width in zip(short_jobs, widths, strict=True) if width >= 1), None)) is None:
             return
+        max_slot_seconds = STARVATION_SECONDS * self.slot_count  # A job whose chunks never end is promoted once.
         leading_users = {user for user, leads in self._leads.items() if leads[-1] > STARVATION_SECONDS}
-        seconds_by_job = {job: job.compute_starved_seconds(now) for job in jobs if job.spec.user not in leading_users}
+        seconds_by_job = {
+            job: job.compute_starved_seconds(max_slot_seconds, now)
+            for job in jobs
+            if job.spec.user not in leading_users
+        }
         if (
             seconds_by_job
             and seconds_by_job[job := max(seconds_by_job, key=seconds_by_job.__getitem__)] > STARVATION_SECONDS

@@ -28,7 +28,7 @@ class FakeJob:
     used_seconds: float = 0.0
     starved_seconds: float = 0.0
 
-    def compute_starved_seconds(self, now):
+    def compute_starved_seconds(self, max_slot_seconds, now):
         return self.starved_seconds
 
     def estimate_remaining_seconds(self):
