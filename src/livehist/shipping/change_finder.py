@@ -128,13 +128,13 @@ def _find_variables(
     values = dict(item for name in names for item in iter_variables(name))
     code_names = (name for function in pickler.functions for name in list_code_names(function.__code__))
     used_names = find_used_names([*pickler.global_names, *code_names], values)
-    unimported = {name: collector.summaries[name].names for name in shipped_names if name not in sys.modules}
+    unimported = {name: collector.get_summary(name).names for name in shipped_names if name not in sys.modules}
     while unimported:  # Only their sources show what their functions use.
         parts = {part for name in used_names for part in name.split(".")}
         if not (reached := [name for name in unimported if has_discovery or name.rpartition(".")[2] in parts]):
             break
         used_names |= find_used_names(set().union(*map(unimported.pop, reached)), values)
-    import_names = set[str]().union(*(summary.top_level_names for summary in collector.summaries.values()))
+    import_names = set[str]().union(*(collector.get_summary(name).top_level_names for name in shipped_names))
     return names, values, used_names, find_used_names(import_names - used_names, values) | used_names
 
 
@@ -148,9 +148,7 @@ class _ModuleUse:
         shipped_names: Collection[str] = collector.find_module_paths(collector.root_names)
         module_names, values, used_names, compared_names = _find_variables(pickler, collector, shipped_names, False)
         if not _DISCOVERY_NAMES.isdisjoint(compared_names):
-            shipped_names = {
-                name for name in collector.summaries if name in module_names or not is_being_imported(name)
-            }
+            shipped_names = {name for name in collector.sources if name in module_names or not is_being_imported(name)}
             has_discovery = not _DISCOVERY_NAMES.isdisjoint(used_names)
             module_names, values, used_names, compared_names = _find_variables(
                 pickler, collector, shipped_names, has_discovery
@@ -291,7 +289,7 @@ class ChangeFinder:
         for variable in comparison.differences:
             name, value = variable.global_name, use.values[variable]
             is_read_at_import = variable in comparison.constants and any(
-                name in collector.summaries[other].top_level_names
+                name in collector.get_summary(other).top_level_names
                 for other in use.module_names
                 if other != variable.module_name
             )

@@ -5,6 +5,7 @@ import importlib.util
 import inspect
 import marshal
 import os
+import re
 import struct
 import sys
 import sysconfig
@@ -20,6 +21,7 @@ _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
 _INSTALLATION_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
 _PACKAGE_DATA_SUFFIXES = (".csv", ".json", ".json.gz", ".npy", ".npz", ".toml", ".txt", ".txt.gz", ".yaml", ".yml")
 _BINARY_DATA_SUFFIXES = (".bin", ".coffea", ".onnx", ".pkl", ".pkl.gz", ".root", ".ubj", ".xml")
+_IMPORT_STATEMENT = re.compile(r"\bfrom\s+(\w+)|(?:^|[:;\ufeff])\s*import\s([^;]+)")
 MAX_PACKAGE_DATA_FILE_BYTES = 8 << 20
 # A second write within the resolution of a file system's timestamps would leave them unchanged.
 MIN_CACHED_AGE_SECONDS = 3.0
@@ -39,6 +41,12 @@ def has_shared_libraries(package_name: str) -> bool:
     """Return whether an imported package has compiled code, which it may load only at its first use, as ROOT does."""
     directories = inspect.getattr_static(sys.modules[package_name], "__path__", ())
     return any(name.endswith(".so") for path in directories for _, _, names in os.walk(path) for name in names)
+
+
+class _Source(NamedTuple):
+    content: bytes
+    relative_path: str
+    path: Path
 
 
 class _SourceSummary(NamedTuple):
@@ -90,6 +98,13 @@ def _analyze_source(source: bytes, relative_path: str, path: Path) -> _SourceSum
     return _SourceSummary(imports, top_level_imports, read_names, all_names)
 
 
+def _iter_imported_packages(source: bytes) -> Iterator[str]:
+    """Yield a superset of the top-level names that `source` imports, in a fiftieth of the time of compiling it."""
+    for line in source.replace(b"\\\r\n", b" ").replace(b"\\\n", b" ").splitlines():
+        for package, names in _IMPORT_STATEMENT.findall(line.decode(errors="replace")) if b"import" in line else ():
+            yield from [package] if package else re.findall(r"(?:^|,)\s*(\w+)", names)
+
+
 def get_module_name(relative_path: str) -> str:
     return relative_path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
 
@@ -121,10 +136,9 @@ class ModuleCollector:
         self.searched_paths: set[Path] = set()
         self.locations: dict[str, tuple[str | None, list[str]]] = {}
         self.root_names: list[str] = []
-        self.summaries: dict[str, _SourceSummary] = {}  # By module.
+        self.sources: dict[str, _Source] = {}  # By module.
         self._installed_names: set[str] = set()
-        self._path_by_module: dict[str, Path] = {}
-        self._visited_names = {"__main__"}
+        self._visited_names = {"", "__main__"}
         self._pending_names: list[str] = []
 
     def add_module(self, name: str) -> None:
@@ -134,6 +148,14 @@ class ModuleCollector:
             if (name := self._pending_names.pop()) not in self._visited_names:
                 self._visited_names.add(name)
                 self._visit_module(name, is_forced=False)
+                self._pending_names += self._list_dependencies(name)
+
+    def get_summary(self, name: str) -> _SourceSummary:
+        """It is computed on demand, since an analysis may import few modules of a large package."""
+        return _analyze_source(*self.sources[name])
+
+    def _list_dependencies(self, name: str) -> list[str]:
+        return [name.rpartition(".")[0], *(self.get_summary(name).imports if name in self.sources else ())]
 
     def force_module(self, name: str) -> bool:
         """Add a module even if it is installed on this machine. Return whether it has Python source files."""
@@ -148,16 +170,13 @@ class ModuleCollector:
         while pending_names:
             if (name := pending_names.pop()) not in names:
                 names.add(name)
-                pending_names += [
-                    name.rpartition(".")[0],
-                    *(self.summaries[name].imports if name in self.summaries else ()),
-                ]
+                pending_names += self._list_dependencies(name)
         return names
 
     def find_module_paths(self, module_names: list[str]) -> dict[str, Path]:
         """Return the file of each shipped module among `module_names` and what they may import."""
         names = self.list_reachable_names(module_names)
-        return {name: path for name, path in self._path_by_module.items() if name in names}
+        return {name: source.path for name, source in self.sources.items() if name in names}
 
     def sort_cycles(self, module_names: list[str]) -> list[str]:
         """`module_names` are in the order in which their imports ended. Put the first to start in each cycle first.
@@ -168,7 +187,7 @@ class ModuleCollector:
         for name in module_names:
             imported_names = [name]
             for member in imported_names:  # Grows by what they import.
-                imports = dict.fromkeys(self.summaries[member].top_level_imports)
+                imports = dict.fromkeys(self.get_summary(member).top_level_imports)
                 imported_names += [item for item in imports if item in index_by_name and item not in imported_names]
             ordered_names |= dict.fromkeys([max(imported_names, key=index_by_name.__getitem__), name])
         return list(ordered_names)
@@ -188,13 +207,20 @@ class ModuleCollector:
             elif entry.is_dir() and not (entry.is_symlink() and directory.resolve().is_relative_to(path.resolve())):
                 yield from self.iter_directory_files(path)
 
+    def _locate_package(self, name: str) -> tuple[str | None, list[str]]:
+        if name not in self.locations:
+            path, directories = self.locations[name] = _locate_top_level(name)
+            if name not in sys.modules or (path is None and directories):
+                self.searched_paths.update(map(Path, sys.path))
+        return self.locations[name]
+
+    def _is_local_package(self, name: str) -> bool:
+        path, directories = self._locate_package(name)
+        return any(is_local_path(name, item) for item in filter(None, [path, *directories]))
+
     def _visit_module(self, name: str, *, is_forced: bool) -> None:
         top_level, *parts = name.split(".")
-        if top_level not in self.locations:
-            self.locations[top_level] = _locate_top_level(top_level)
-        path, directories = self.locations[top_level]
-        if top_level not in sys.modules or (path is None and directories):
-            self.searched_paths.update(map(Path, sys.path))
+        path, directories = self._locate_package(top_level)
         is_absent = path is None and not directories and top_level not in ("", *sys.builtin_module_names)
         directories = [directory for directory in directories if is_forced or is_local_path(name, directory)]
         if is_absent or not (path is None or is_forced or is_local_path(name, path)):  # Workers may have an absent one.
@@ -228,9 +254,11 @@ class ModuleCollector:
 
     def _add_file(self, path: Path, relative_path: str) -> None:
         if relative_path not in self.paths and path.suffix == ".py":
-            name = get_module_name(relative_path)
-            self.summaries[name] = _analyze_source(path.read_bytes(), relative_path, path.absolute())
-            self._path_by_module[name] = path.absolute()
-            self._pending_names += self.summaries[name].imports
+            name, content = get_module_name(relative_path), path.read_bytes()
+            self.sources[name], package = _Source(content, relative_path, path.absolute()), name.partition(".")[0]
+            is_whole = self.locations[package][0] is not None  # Unlike a namespace package.
+            # A member that nothing imports by name may be imported dynamically, and then needs its own imports.
+            if not is_whole or any(map(self._is_local_package, set(_iter_imported_packages(content)) - {package})):
+                self._pending_names += self.get_summary(name).imports
         paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
         paths[relative_path] = path.absolute()

@@ -236,3 +236,29 @@ def test_behaviors_that_a_notebook_registers_are_shipped(project, monkeypatch, l
             return dict(px=ak.sum((muons + muons).px), twice=ak.sum(doubled.twice))
     """)
     assert project.compute_outputs(analysis) == {"px": 870, "twice": 870}
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "import os, tables",
+        "if True: import tables",
+        "import os; import tables as t",
+        "from \\\n  tables import CUT",
+        "\ufeffimport tables",
+        "def load():\n\tfrom tables import CUT",
+        "from . import other",
+    ],
+)
+def test_import_of_a_package_member_that_nothing_names_is_shipped(project, statement):
+    for name, source in {
+        "__init__": "",
+        "plugin": statement,
+        "other": "import tables" * ("other" in statement),
+    }.items():
+        project.write_file(f"framework/{name}.py", source)
+    project.write_file("tables.py", "CUT = 1")
+    project.write_file("unused.py")
+    project.write_file("framework/notes.py", "'You could also import unused, or: import unused'")
+    names = {name for name, _ in build_bundle(project.load_module("import framework\ndef process(_): pass"))[0].files}
+    assert names & {"tables.py", "unused.py"} == {"tables.py"}
