@@ -1,6 +1,7 @@
 """From the start of a pool worker to its first chunk: python -m benchmarks.worker_start DIRECTORY [--cores 0,1]
 
-A query is waiting when the worker starts. Memory is the proportional set size of all its processes.
+A query is waiting when the worker starts. Memory is the proportional set size of all its processes, once it is idle and
+has warmed up. Its share of the libraries' pages depends on which other processes map them.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import os
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import psutil
@@ -19,6 +21,20 @@ from livehist.testing.generator import write_file
 
 EVENT_COUNT = 20_000
 POLL_SECONDS = 0.02
+IDLE_SECONDS = 7.0
+
+
+def describe_memory(daemon):
+    anonymous_by_role, file_mebibytes = Counter(), 0.0
+    for process in (daemon, *daemon.children(recursive=True)):
+        lines = Path(f"/proc/{process.pid}/smaps_rollup").read_text().splitlines()[1:]
+        mebibytes = {name: int(value) / 1024 for name, value, _ in map(str.split, lines)}
+        role = "template" if process.ppid() == daemon.pid else "executors"
+        role = "daemon" if process is daemon else "readers" if "file_reader" in str(process.cmdline()) else role
+        anonymous_by_role[role] += mebibytes["Pss:"] - mebibytes["Pss_File:"]
+        file_mebibytes += mebibytes["Pss_File:"]
+    parts = ", ".join(f"{role} {value:.0f}" for role, value in anonymous_by_role.items())
+    return f"{anonymous_by_role.total() + file_mebibytes:.0f} MiB: {parts}, libraries' files {file_mebibytes:.0f}"
 
 
 def measure_start(cluster, directory, cores):
@@ -31,14 +47,13 @@ def measure_start(cluster, directory, cores):
         try:
             view = query.result(600)
             result_seconds = time.time() - started_at
-            processes = [psutil.Process(worker.pid), *psutil.Process(worker.pid).children(recursive=True)]
-            cpu_seconds = sum(sum(process.cpu_times()[:4]) for process in processes)
-            mebibytes = sum(process.memory_full_info().pss for process in processes) >> 20
+            time.sleep(IDLE_SECONDS)
+            memory_text = describe_memory(psutil.Process(worker.pid))
         finally:
             worker.terminate()
     assert view.event_count == EVENT_COUNT
     chunk_seconds = json.loads(log_path.read_text().splitlines()[0])["time"] - started_at
-    print(f"first chunk {chunk_seconds:.2f} s, result {result_seconds:.2f} s, {cpu_seconds:.2f} CPU s, {mebibytes} MiB")
+    print(f"first chunk {chunk_seconds:.2f} s, result {result_seconds:.2f} s, {memory_text}")
     while cluster.connect().get_cluster_status().sites[0].slots_by_worker:
         time.sleep(POLL_SECONDS)
 

@@ -287,3 +287,34 @@ def test_drained_workers_hand_over_published_saved_and_pinned_files(data_directo
         assert len(read_rows(writer.download_files("saved", tmp_path))) == saved_event_count
         reader.resume()
         assert reader.result(120).outputs == read_ids(client, "pinned") == IDS
+
+
+def test_growing_friend_recomputes_the_chunks_of_a_lost_reused_file(tmp_path):
+    def write_friend(events):
+        while events.id[0] >= 200 and not os.path.exists(marker):
+            time.sleep(0.05)
+        return livehist.Friend({"double": 2 * events.id}, "doubles")
+
+    def add_file(index):
+        write_tree(tmp_path / "data" / f"{index}.root", {"id": np.arange(100) + 100 * index})
+
+    (tmp_path / "data").mkdir()
+    marker = str(tmp_path / "data" / "marker")
+    add_file(0)
+    add_file(1)
+    with livehist.LocalCluster({"site": tmp_path / "data"}, workers_per_site=2) as cluster:
+        (client := cluster.connect()).register_dataset("main", "*.root")
+        client.submit(write_friend, "main", chunk_size=25).result(120)
+        add_file(2)
+        client.refresh_dataset("main")
+        query = client.submit(write_friend, "main", chunk_size=25, reuse=True)
+        assert query.get_info().reused_event_count == 200
+        paths = list_stored_paths(cluster, query)
+        assert len({path.name for path in paths}) == 2  # Each combines four chunks.
+        for path in paths:
+            if path.name == min(item.name for item in paths):
+                path.unlink()
+        Path(marker).touch()
+        query.result(120)
+        view = client.submit(lambda events: events.double.tolist(), "main", friends=["doubles"]).result(120)
+        assert view.outputs == list(range(0, 600, 2))
