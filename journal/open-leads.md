@@ -28,8 +28,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Lead | Evidence |
 | --- | --- |
-| While every run of a site failed to store its derived files, two queries neither progressed nor ended for 65 s. | The pool simulation. That cause of the failures is removed, but the livelock is not. |
-| A friend that grows with `reuse=True` fails, instead of recomputing, if all copies of a reused file are lost before its publication. | From the source |
 | A module that opens an unshipped file beside itself during its import gets `FileNotFoundError` without the remedy. | The same model |
 | `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |

@@ -22,4 +22,5 @@
 
   The last three are still refused if the skims' names contain the samples'. In all four, the old skim has exactly the rows
   of the query that its `origin` names, and a `Snapshot` without rows empties it.
+- **Later:** The first three rows are [refused](bug-rerun_keeps_skim_of_emptied_region.md) if a call without events shows that the analysis omits empty skims.
 - **Tests:** `tests/cluster/test_omitted_skims.py`; `tests/unit/test_skipped_inputs.py`, with these rows as expected failures.

@@ -1,9 +1,6 @@
-"""A worker's drain waits for a skim's lost chunks, which are redone only when their index comes up."""
+"""A sub-master's restart loses outputs of a skim, whose chunks run again only when their index comes up."""
 
-import sys
-import tempfile
 import time
-import traceback
 
 import numpy as np
 import uproot
@@ -39,12 +36,5 @@ def list_undrained_workers(data_directory):
         return names
 
 
-if __name__ == "__main__":
-    try:
-        with tempfile.TemporaryDirectory() as directory:
-            undrained_names = list_undrained_workers(directory)
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
-    print(f"not drained after {DRAIN_TIMEOUT_SECONDS} s: {undrained_names}")
-    sys.exit(bool(undrained_names))
+def test_drain_does_not_wait_for_lost_chunks(tmp_path):
+    assert list_undrained_workers(tmp_path) == []
