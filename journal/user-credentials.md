@@ -39,3 +39,5 @@ Twenty renewals of credentials that are valid for 8 s, one every 2 s, caused no 
 
 `python -m benchmarks.user_credentials --files 16 --slots 1`, one run on two cores of a loaded machine, so it shows no more than the order of magnitude. Seconds with a service token, and with
 users' tokens: a scan 1.08 and 1.21; a new token's first small query 0.45 and 0.48; its second 0.31 and 0.32; eight new users at once 2.8 and 4.1.
+
+On 32 idle cores, with 200 files and three runs, a scan took 0.80 to 0.84 s and 0.95 to 1.10 s: 0.1 to 0.3 s for a new token's readers and logins. The [other figures](../docs/benchmarks-scale.md#pools) differ by under 0.1 s or within their noise.

@@ -103,3 +103,31 @@ another site took that site's store for its remote one, and recorded one copy tw
 
 Both miss 1.15 and 5 s. The reachable case still has four workers per process, and its sub-master did no less work, so rounds were probably failing; that was not checked.
 With 24 outbound workers on two cores, the time was 1.12, and the longest gap was 6.5 s, from 9.3 to 15.9 s: around the first replacements, not in the final flush.
+
+## Churn with 20 MB on a quiet machine
+
+32 idle cores, three alternating runs. Reachable workers had a process each, which the earlier runs lacked.
+
+| Workers | Time / ideal | Longest gap, s | All chunks processed; last batch, s | Sub-master CPU s |
+| --- | --- | --- | --- | --- |
+| Reachable | 1.16, 1.13, 1.13 | 3.9, 3.6, 3.6 | 33.4 to 34.1; 34.9 to 35.8 | 16, 13, 12 |
+| Outbound | 1.31, 1.24, 1.22 | 7.6, 6.0, 6.4 | 32.9 to 33.3; 37.8 to 40.6 | 33, 23, 21 |
+
+Churn itself costs 2 s in both. Without connections among workers, the final flush brings 2.25 GB into one sub-master at 310 to 460 MB/s, and the only gap over 5 s lies in it.
+Two designs have not removed that: fewer epochs, and early, streamed deliveries. Not tried: ending the workers in turn, so that some deliver while others compute, which could at best
+halve it. The cost is fixed, so by extrapolation a query of over about a minute meets 1.15.
+
+## Memory by process and library
+
+The earlier 278 to 354 MiB were read just after the result, while processes forked, which counts shared pages twice or a spare not at all. The benchmark now waits until the worker is idle.
+
+| Proportional set size, MiB | Daemon | Template | Spare executor | Readers | Own memory | Libraries' pages, alone on a host |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, one run | 68 | 83 | 113 | 36 | 300 | Not measured |
+| Spares of pool workers fault in no heap, six runs | 68 | 82 | 81 | 36 | 267 | 120 |
+
+The template's imports allocate 135 MiB, which it shares with the spare: numba and llvmlite about 30, vector's numba extension 18, numpy 10, awkward 11, loaded kernels 10, uproot 5, pyarrow 4,
+scipy 4. Of the libraries' pages, LLVM's are 54 MiB. The daemon maps it too, for the output kernels.
+
+**387 MiB miss the target, after this design and the [deferred warm-up](deferred-warm-up.md).** Starting the readers on demand would save 36 MiB only without remote storage or a column cache, and
+deferring vector's extension 18, at 0.2 s for each executor of a compiled analysis. Together they would still miss it, so neither was built. What remains is numba and LLVM.
