@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from livehist.analysis_state import state_records as records
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
-from livehist.shipping.bytecode import iter_code_objects
+from livehist.shipping.bytecode import iter_code_objects, list_code_names
 from livehist.shipping.explicit_settings import ANY_ATTRIBUTE
 
 _MISSING = object()
@@ -124,8 +124,12 @@ def _find_initial_values(instance_type: type, snapshot: StateSnapshot) -> dict[s
     values = {f".{name}": value for name, value in members}
     for constructor in (function for name, function in functions if name == "__init__"):
         values |= _list_accesses(constructor.__code__).constants
-    names = _list_lazy_names(function for name, function in functions if name != "__init__")
-    return {name[1:]: value for name, value in values.items() if name in names and name[0] == "." and _is_unset(value)}
+    values = {name[1:]: value for name, value in values.items() if name[0] == "." and _is_unset(value)}
+    methods = (
+        item for name, item in functions if name != "__init__" and values.keys() & list_code_names(item.__code__)
+    )
+    names = _list_lazy_names(methods)
+    return {name: value for name, value in values.items() if f".{name}" in names}
 
 
 def list_lazy_variables(snapshot: StateSnapshot, artifact: AnalysisArtifact) -> list[LazyVariable]:

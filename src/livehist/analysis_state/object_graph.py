@@ -138,6 +138,7 @@ def is_stateless(value_type: type) -> bool:
     )
 
 
+@functools.lru_cache(maxsize=4096)
 def find_own_attribute_names(value_type: type) -> frozenset[str]:
     """Return the attributes of a logger or numba function. It is stateless except for those that the user adds."""
     return next((names for base, names in _OWN_NAMES_BY_TYPE.items() if issubclass(value_type, base)), frozenset())
@@ -187,15 +188,22 @@ def _is_extension_type(value_type: Any) -> bool:
     return bool(value_type.__basicsize__ > object.__basicsize__ + pointer_count * struct.calcsize("P"))
 
 
+@functools.lru_cache(maxsize=4096)
+def _defines_pickling(value_type: Any) -> bool:
+    is_overridden = (getattr(value_type, name) is not getattr(object, name) for name in _PICKLING_METHODS)
+    return not issubclass(value_type, _TRANSPARENT_TYPES) and any(is_overridden)
+
+
+@functools.lru_cache(maxsize=4096)
+def _find_record_class(value_type: type) -> type[records.Record] | None:
+    return next((item for base, item in _RECORD_CLASS_BY_TYPE.items() if issubclass(value_type, base)), None)
+
+
 def is_extension_object(value: Any) -> bool:
     """Also true for a wrapper that defines the pickling of its extension object, like an xgboost `Booster`."""
     value_type: Any = type(value)
-    if _is_extension_type(value_type):
-        return True
-    if issubclass(value_type, _TRANSPARENT_TYPES):
-        return False
-    defines_pickling = any(getattr(value_type, name) is not getattr(object, name) for name in _PICKLING_METHODS)
-    return defines_pickling and any(map(_is_extension_type, map(type, (get_attribute_dict(value) or {}).values())))
+    attributes = get_attribute_dict(value) if _defines_pickling(value_type) else None
+    return any(map(_is_extension_type, map(type, [value, *(attributes or {}).values()])))
 
 
 def iter_records(value: Any) -> Iterator[records.Record]:
@@ -203,7 +211,7 @@ def iter_records(value: Any) -> Iterator[records.Record]:
     value_type: Any = type(value)
     if descriptors := _get_slot_descriptors(value_type):
         yield records.SlotRecord(value, descriptors)
-    record_type = next((item for base, item in _RECORD_CLASS_BY_TYPE.items() if issubclass(value_type, base)), None)
+    record_type = _find_record_class(value_type)
     if record_type is not None and (record_type is not records.ArrayRecord or value.flags.writeable):
         yield record_type(value)
 

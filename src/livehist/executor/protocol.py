@@ -36,6 +36,7 @@ TEMPORARY_DIRECTORY = "tmp"
 MODULES_BY_LIBRARY = {
     "coffea": (
         "coffea.nanoevents.methods.nanoaod",
+        "coffea.nanoevents.methods.physlite",
         "coffea.processor",
         "coffea.analysis_tools",
         "livehist.coffea",
