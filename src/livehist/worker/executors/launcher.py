@@ -57,7 +57,8 @@ class ExecutorLauncher:
         self.environments = EnvironmentTemplates(settings, environment_store, self._template_hash_secret)
         self._code_store = code_store
         self._trusted_users = trusted_users
-        self._spare_count = min(slot_count, MAX_SPARE_COUNT)
+        # A preempting query needs one more. The nodes that defer are short of memory, or have one user.
+        self._spare_count = min(slot_count + (not self._defers_warm_up), MAX_SPARE_COUNT)
         self._spares: dict[ExecutorProcess, TemplateProcess] = {}
         self._library_template: TemplateProcess | None = None
         self._assigned_at = -math.inf
