@@ -297,6 +297,8 @@ class Client:
         metadata_by_dataset, unregistered, resolved = parse_inputs(datasets, list_names)
         query_options = _build_options(options)
         friend_names = parse_friend_names(friends)
+        if not unregistered:  # Their scan would need a second connection meanwhile.
+            self._connection.prefetch_sequence()
         needs_all_files = entries is not None or friend_names or query_options.fraction or query_options.empty_files
         max_events = None if needs_all_files else query_options.max_events
         get_submission = functools.cache(lambda: build_submission(analysis, files, modules, environment, requirements))

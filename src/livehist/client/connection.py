@@ -5,7 +5,8 @@ import os
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
+from contextlib import suppress
 from typing import ParamSpec, TypeVar
 
 from livehist.client.settings import ClientSettings, parse_url
@@ -17,6 +18,7 @@ from livehist.model.client_messages import (
     MissingArtifacts,
     Mutation,
     RequestSequence,
+    Submit,
 )
 from livehist.model.codec import Buffer
 from livehist.model.message import Message
@@ -73,6 +75,7 @@ class LeaderConnection:
         self._has_answer = False
         self._is_closed = False
         self._sequence, self._sequence_expiry = 0, -math.inf
+        self._sequence_prefetch: tuple[float, Future[Response]] | None = None  # With the expiry of its result.
 
     def open(self) -> None:
         """Learn every master's address. Raises if no master answers within `CONNECT_TIMEOUT`."""
@@ -114,6 +117,8 @@ class LeaderConnection:
             initial_timeout = INITIAL_RELAYED_CALL_TIMEOUT if self._is_relayed else wait_seconds + INITIAL_CALL_TIMEOUT
             timeout = timeout_factor * initial_timeout
             call = self._caller.start_call(address, message, payload, timeout=timeout)
+            if isinstance(message, Submit):  # The first view and the manifest are then requested together.
+                self._caller.open_connection(address)
             overdue_at = started_at + min(wait_seconds, MAX_UNPROBED_WAIT_SECONDS) + OVERDUE_SECONDS
             try:
                 response = self._await_response(call, address, overdue_at, deadline)
@@ -160,7 +165,18 @@ class LeaderConnection:
         finally:
             call.cancel()
 
+    def prefetch_sequence(self) -> None:
+        """Start the request that would otherwise precede the next `Mutation`."""
+        if (now := time.monotonic()) >= self._sequence_expiry:
+            call = self._caller.start_call(self._leader, GetRequestSequence(), timeout=OVERDUE_SECONDS)
+            self._sequence_prefetch = now + MAX_SEQUENCE_AGE, call
+
     def _fetch_sequence(self, deadline: float) -> int:
+        prefetch, self._sequence_prefetch = self._sequence_prefetch, None
+        if prefetch is not None:
+            with suppress(CancelledError, LivehistError, TimeoutError):
+                self._sequence = prefetch[1].result(PROBE_INTERVAL).get_message(RequestSequence).sequence
+                self._sequence_expiry = prefetch[0]
         if time.monotonic() >= self._sequence_expiry:
             self._sequence = self.call(GetRequestSequence(), deadline=deadline).get_message(RequestSequence).sequence
             self._sequence_expiry = time.monotonic() + MAX_SEQUENCE_AGE

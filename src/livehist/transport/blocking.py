@@ -49,6 +49,12 @@ class BlockingCaller:
                 raise LivehistError("the client is closed")
             return asyncio.run_coroutine_threadsafe(self._caller.call(address, message, payload, timeout), self._loop)
 
+    def open_connection(self, address: str) -> None:
+        """Start to open a connection for a later call, unless one is idle."""
+        with self._lock:
+            if self._stop_loop.alive and self._process_id == os.getpid():
+                asyncio.run_coroutine_threadsafe(self._caller.open_connection(address), self._loop)
+
     def close(self) -> None:
         """Close every connection. Calls in progress, and later ones, raise `LivehistError`."""
         with self._lock:

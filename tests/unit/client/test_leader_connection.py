@@ -16,6 +16,7 @@ from livehist.client.settings import ClientSettings
 from livehist.errors import AuthenticationError, LivehistError, NotLeaderError, UnavailableError, UnknownOutcomeError
 from livehist.model.catalog_messages import AwaitScan, ScanProgress
 from livehist.model.client_messages import (
+    ControlQuery,
     Datasets,
     GetLeader,
     GetRequestSequence,
@@ -64,6 +65,9 @@ class ScriptedMasters:
     def start_call(self, *arguments, timeout):
         return connection.run_in_thread(self.call, *arguments, timeout=timeout)
 
+    def open_connection(self, address):
+        pass
+
     def close(self):
         self.closed.set()
 
@@ -87,6 +91,19 @@ def test_call_leaves_a_silent_leader_for_one_that_the_url_omits(masters, client)
     masters.silent_addresses, masters.leader = {"a:1", "b:1"}, "c:1"
     assert client.list_datasets() == []
     assert [address for address, _ in masters.requests] == ["c:1"]
+
+
+@pytest.mark.parametrize("is_leader_silent", [False, True])
+def test_mutation_uses_the_prefetched_sequence_unless_that_is_late(masters, client, is_leader_silent):
+    sequences, masters.sequence = [], 5
+    masters.answer = lambda message: sequences.append(message.min_sequence) or Done()
+    if is_leader_silent:
+        masters.silent_addresses, masters.leader = {"a:1"}, "c:1"
+    client._connection.prefetch_sequence()
+    wait([client._connection._sequence_prefetch[1]], 0 if is_leader_silent else 60)
+    masters.sequence = 6
+    client._connection.call(ControlQuery("id", "stop"))
+    assert sequences == [6 if is_leader_silent else 5]
 
 
 def test_call_that_exceeds_its_deadline_is_cancelled(masters, client):
