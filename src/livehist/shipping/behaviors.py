@@ -4,7 +4,7 @@ import sys
 from types import ModuleType
 from typing import Any
 
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module
 
 KeysByModule = list[tuple[ModuleType, list[Any]]]
 
@@ -32,11 +32,6 @@ def _is_livehist_class(value: Any) -> bool:
     return isinstance(value, type) and value.__module__.startswith("livehist.")
 
 
-def _is_installed(module_name: str) -> bool:
-    path = getattr(sys.modules.get(module_name), "__file__", None)
-    return module_name != "__main__" and path is not None and not is_local_path(module_name, path)
-
-
 class _AnalysisWithBehaviors:
     """Unpickles as `analysis`. An entry from the `behavior` dict of an installed module travels as its key alone."""
 
@@ -47,8 +42,10 @@ class _AnalysisWithBehaviors:
     def __reduce__(self) -> tuple[Any, ...]:
         own_entries, keys_by_module = dict(self._entries), []
         for name, module in sorted(sys.modules.copy().items()):
-            behavior = getattr(module, "__dict__", {}).get("behavior")
-            if isinstance(behavior, dict) and behavior is not _get_global_behavior() and _is_installed(name):
+            behavior, path = map(getattr(module, "__dict__", {}).get, ("behavior", "__file__"))
+            if not isinstance(behavior, dict) or behavior is _get_global_behavior():
+                continue
+            if path and name != "__main__" and not is_local_module(name):
                 keys = [key for key, value in own_entries.items() if key in behavior and behavior[key] is value]
                 keys_by_module += [(module, keys)] if keys else []
                 for key in keys:

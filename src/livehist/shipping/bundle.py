@@ -40,7 +40,7 @@ from livehist.shipping.library_settings import add_library_settings, list_explic
 from livehist.shipping.local_modules import ModuleCollector, get_module_name
 from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges
 from livehist.shipping.module_variables import is_user_function
-from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler
+from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, pickle_or_omit
 from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests, divide_buffers
 from livehist.shipping.process_settings import (
     encode_call_settings,
@@ -100,10 +100,8 @@ def build_bundle(
     overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
     scripts = list_script_namespaces(pickler.functions)
     shipped_analysis, settings = analysis, list_explicit_settings(scripts)
-    changes, finder = (
-        ModuleChanges({}, {}, [], [], {}),
-        ChangeFinder(_list_data_texts(pickler), withheld_names, overrides),
-    )
+    changes = ModuleChanges({}, {}, [], [], {})
+    finder = ChangeFinder(_list_data_texts(pickler), withheld_names, overrides)
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, file_pieces = bundle_files
@@ -127,10 +125,8 @@ def build_bundle(
             break
         pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
     check_script_lookups(functions)
-    directories, script_calls = (
-        list_client_directories(bundle_files),
-        ScriptCalls(settings, scripts, pickler, module_names),
-    )
+    directories = list_client_directories(bundle_files)
+    script_calls = ScriptCalls(settings, scripts, pickler, module_names)
     caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
     strings, final_pickler = pickler.strings | changes.absolute_paths, pickler
     if caches:
@@ -246,16 +242,11 @@ def _find_evaluated_names(pickler: AnalysisPickler) -> set[str]:
             if "globals" in used_names:
                 words |= select_affixed_names(list_string_constants(function), function.__globals__)
             names.update(
-                name for name in words & function.__globals__.keys() if _can_pickle(function.__globals__[name])
+                name
+                for name in words & function.__globals__.keys()
+                if pickle_or_omit(function.__globals__[name], _MAX_EVALUATED_GLOBAL_BYTES)
             )
     return names
-
-
-def _can_pickle(value: Any) -> bool:
-    try:
-        return bool(AnalysisPickler(max_bytes=_MAX_EVALUATED_GLOBAL_BYTES).dump_bytes(value))
-    except Exception:
-        return False
 
 
 def _list_package_versions(collector: ModuleCollector) -> dict[str, str | None]:

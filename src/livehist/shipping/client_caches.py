@@ -31,7 +31,7 @@ from livehist.shipping.expected_import import (
 )
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
-from livehist.shipping.pickling import AnalysisPickler, AnalysisUnpickler, CachedFunction, is_importable
+from livehist.shipping.pickling import AnalysisPickler, AnalysisUnpickler, CachedFunction, is_importable, pickle_or_omit
 from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
 from livehist.shipping.value_digests import compute_digest
 from livehist.shipping.value_summaries import summarize_value
@@ -135,14 +135,7 @@ def _translate_call(call: Call, pickler: AnalysisPickler, variable_by_id: Mappin
         call = Call(tuple(map(translate_value, call.arguments)), keywords)
     except KeyError:
         return None
-    return call if _pickle_value(call, MAX_VALUE_BYTES) else None
-
-
-def _pickle_value(value: Any, max_bytes: int, reductions: Reductions | None = None) -> bytes:
-    try:
-        return AnalysisPickler(reductions, max_bytes=max_bytes).dump_bytes(value)
-    except Exception:
-        return b""
+    return call if pickle_or_omit(call, MAX_VALUE_BYTES) else None
 
 
 def _is_table(value: Any) -> bool:
@@ -160,7 +153,7 @@ def _reduce_tables(result: Any) -> Reductions:
     return {
         id(table): (_load_table, (content, get_package_version("pandas"), OmittedTable.summarize_table(table)))
         for table in filter(_is_table, list_reachable_objects(result))
-        if (content := _pickle_value(table, MAX_VALUE_BYTES))
+        if (content := pickle_or_omit(table, MAX_VALUE_BYTES))
     }
 
 
@@ -191,7 +184,7 @@ def _list_large_parts(result: Any, package_names: Collection[str]) -> list[Any]:
             if isinstance(item, dict | list | tuple) or get_library_name(type(item)) in (*package_names, "__main__"):
                 level += gc.get_referents(item)
             elif not isinstance(item, type | FunctionType | ModuleType | set | frozenset):
-                parts += [] if _pickle_value(item, _MAX_PART_BYTES) else [item]
+                parts += [] if pickle_or_omit(item, _MAX_PART_BYTES) else [item]
     return parts
 
 
@@ -226,7 +219,7 @@ def _check_results(calls: list[tuple[Any, Call]], digests: tuple[bytes, ...]) ->
 
 def _find_changed_results(entries: list[tuple[Any, Call, Any]]) -> set[int]:
     """Return the IDs of the results in `entries` that could be shipped, and that a new call does not reproduce."""
-    if not (entries := [entry for entry in entries if _pickle_value(entry[2], _MAX_CHANGED_BYTES)]):
+    if not (entries := [entry for entry in entries if pickle_or_omit(entry[2], _MAX_CHANGED_BYTES)]):
         return set()
     calls, digests = [entry[:2] for entry in entries], tuple(compute_digest([entry[2]]) for entry in entries)
     return {
@@ -268,14 +261,14 @@ def find_client_caches(
     free_changed_bytes, changed_ids = _MAX_CHANGED_BYTES, set[int]() if has_overrides else None
     for position, (*_, result) in enumerate(entries):
         is_pickled = id(result) in pickler.objects
-        content = b"" if is_pickled else _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes))
+        content = b"" if is_pickled else pickle_or_omit(result, min(MAX_VALUE_BYTES, free_bytes))
         if not (is_pickled or content):
             if changed_ids is None:
                 later_entries = [entry for entry in entries[position:] if id(entry[3]) not in pickler.objects]
                 changed_ids = _find_changed_results(
                     [(functions[item[0]][0], item[1], item[3]) for item in later_entries]
                 )
-            content = _pickle_value(result, free_changed_bytes) if id(result) in changed_ids else b""
+            content = pickle_or_omit(result, free_changed_bytes) if id(result) in changed_ids else b""
             content = b"" if any(text in content for text in secrets) else content
             free_bytes, free_changed_bytes = free_bytes + len(content), free_changed_bytes - len(content)
         if not (is_pickled or content):
@@ -290,7 +283,7 @@ def find_client_caches(
                 if id(part) not in view_ids and (compressed := _compress_array(part))
             }
             for omissions[position] in (summaries | arrays, summaries):
-                if content := _pickle_value(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position]):
+                if content := pickle_or_omit(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position]):
                     break
         if is_pickled or (content and not any(text in content for text in secrets)):
             free_bytes -= len(content)

@@ -1,14 +1,13 @@
 """The script's globals and classes that an analysis finds without naming them, and that a pickle therefore lacks."""
 
 import functools
-import sys
 from collections.abc import Collection, Iterable
 from types import CodeType, FunctionType
 from typing import Any
 
 from livehist.errors import InvalidRequestError
 from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module
 
 
 @functools.lru_cache(maxsize=8192)
@@ -46,10 +45,7 @@ def check_script_lookups(functions: Iterable[FunctionType]) -> None:
 
 
 def _is_user_class(value: Any) -> bool:
-    if not issubclass(type(value), type):
-        return False
-    path = getattr(sys.modules.get(value.__module__), "__file__", None)
-    return value.__module__ == "__main__" or bool(path and is_local_path(value.__module__, path))
+    return issubclass(type(value), type) and (value.__module__ == "__main__" or is_local_module(value.__module__))
 
 
 def list_subclasses(

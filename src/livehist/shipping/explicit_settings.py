@@ -12,7 +12,7 @@ from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 from livehist.shipping.bytecode import list_code_names
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module, is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler
 
@@ -212,14 +212,10 @@ class ScriptCalls:
     def _add_code(self, code: CodeType, namespace: dict[str, Any]) -> None:
         if code not in self.code:
             self.code[code] = namespace
-            self._add_functions(_list_named_values(code, namespace, _is_local_module))
+            self._add_functions(_list_named_values(code, namespace, is_local_module))
             self._add_functions(
                 [item for name in list_code_names(code) for item in self._functions_by_name.get(name, [])]
             )
-
-
-def _is_local_module(module: ModuleType) -> bool:
-    return bool(path := vars(module).get("__file__")) and is_local_path(module.__name__, str(path))
 
 
 def _list_named_values(

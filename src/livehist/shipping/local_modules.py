@@ -12,7 +12,7 @@ import sysconfig
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import NamedTuple
 
 from livehist.shipping.bytecode import iter_code_objects, iter_imports, list_instructions
@@ -34,6 +34,12 @@ def is_local_path(module_name: str, path: str) -> bool:
         or path.startswith((_STANDARD_LIBRARY, "<frozen "))
         or not _INSTALLATION_DIRECTORY_NAMES.isdisjoint(path.split(os.sep))
     )
+
+
+def is_local_module(module: str | ModuleType) -> bool:
+    """Return whether a module, or the imported one of that name, is from a file of the user's own."""
+    members = getattr(sys.modules.get(module) if isinstance(module, str) else module, "__dict__", {})
+    return bool(path := members.get("__file__")) and is_local_path(str(members.get("__name__")), str(path))
 
 
 @functools.cache

@@ -4,7 +4,7 @@ import sys
 from typing import Any
 
 from livehist.shipping.aliases import list_reachable_objects
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module
 
 DEFAULTS_NAME = "__field_defaults__"  # Of the variable that stands for them.
 
@@ -28,6 +28,5 @@ def set_model_defaults(model: Any, defaults: Any) -> None:
     models = [sys.modules["pydantic"].BaseModel]
     for base in models:  # Grows by the subclasses.
         models += [item for item in base.__subclasses__() if item not in models]
-    paths = {item: str(getattr(sys.modules.get(item.__module__), "__file__", "")) for item in models}
-    for item in [model, *(item for item, path in paths.items() if is_local_path(item.__module__, path))]:
+    for item in [model, *(item for item in models if is_local_module(item.__module__))]:
         item.model_rebuild(force=True, raise_errors=False)

@@ -39,7 +39,7 @@ from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
 from livehist.shipping.correction_sets import is_large_correction_set, reduce_correction_set
 from livehist.shipping.instance_attributes import get_defined_attribute, reduce_with_attributes
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module, is_local_path
 from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.pieces import MIN_BUFFER_BYTES, MIN_PAYLOAD_BYTES, Segment, divide_pickle
 from livehist.shipping.set_literals import SetLayout, build_constant
@@ -87,8 +87,7 @@ def _get_backend_sentinel() -> Any:
 
 def is_replaced_module(module: ModuleType) -> bool:
     """Return whether `module` is a local one whose name now stands for another."""
-    path = vars(module).get("__file__")
-    return sys.modules.get(module.__name__) is not module and bool(path) and is_local_path(module.__name__, str(path))
+    return sys.modules.get(module.__name__) is not module and is_local_module(module)
 
 
 def _rebuild_code(arguments: tuple[Any, ...], filename: str) -> CodeType:
@@ -411,6 +410,14 @@ class AnalysisPickler(cloudpickle.Pickler):
         arguments = tuple(None if argument is tracker_id else argument for argument in reduction[1])
         reduction = reduction[0], arguments, *reduction[2:]
         return _add_member_attributes(value, reduction) if issubclass(value, enum.Enum) else reduction
+
+
+def pickle_or_omit(value: Any, max_bytes: int = sys.maxsize, reductions: Mapping[int, Any] | None = None) -> bytes:
+    """Return no bytes if `value` cannot be pickled within `max_bytes`."""
+    try:
+        return AnalysisPickler(reductions, max_bytes=max_bytes).dump_bytes(value)
+    except Exception:
+        return b""
 
 
 class AnalysisUnpickler(pickle.Unpickler):

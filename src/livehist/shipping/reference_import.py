@@ -104,10 +104,6 @@ def compute_function_key(variable: Variable, value: Any, directories: Collection
     return members, value.__module__, value.__code__
 
 
-def _is_scalar_literal(value: Any) -> bool:
-    return type(value) in (bool, int, str) or (type(value) is float and math.isfinite(value))
-
-
 def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
     with suppress(Exception):
         for name in () if inspect.ismodule(value) or inspect.isclass(value) else vars(client_value):
@@ -186,8 +182,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
             importlib.import_module(name)
             for variable, value in iter_variables(name):
                 is_assignable = request.constants is None or variable in request.constants
-                literal = client_values.get(variable)
-                is_assignable &= _is_scalar_literal(literal)
+                is_assignable &= type(literal := client_values.get(variable)) in (bool, float, int, str)
+                is_assignable &= type(literal) is not float or math.isfinite(literal)
                 if is_assignable and is_different(variable, value) and not find_temporary_paths(variable, value):
                     variable.set_value(literal)
                     comparison.constants.add(variable)

@@ -26,17 +26,17 @@ import xxhash
 from livehist.model.ordered_sets import get_plain_class
 from livehist.shipping.bytecode import JUMP_OPCODES, NAME_OPCODES, Instruction, list_instructions
 from livehist.shipping.instance_attributes import get_defined_attribute
-from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.local_modules import is_local_module
 from livehist.shipping.model_defaults import DEFAULTS_NAME, get_model_defaults
 from livehist.shipping.numba_objects import get_data_address, is_jitclass, is_jitclass_instance, list_field_values
 from livehist.shipping.output_devices import get_stream_names, is_console
 from livehist.shipping.pickling import (
-    AnalysisPickler,
     CachedFunction,
     get_context_values,
     is_importable,
     is_replaced_module,
     list_global_generators,
+    pickle_or_omit,
 )
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
@@ -105,15 +105,12 @@ def _list_definition_parts(value: Any) -> Sequence[Any] | None:
     return None
 
 
-def _is_user_class(value_type: type) -> bool:
-    path = getattr(sys.modules.get(value_type.__module__), "__file__", None)
-    return bool(path) and is_local_path(value_type.__module__, str(path))
-
-
 def _list_added_attributes(owner: Any) -> dict[str, Any]:
     """Return the user's attributes of an enum's member, a cached function or an instance of a decorator."""
     attributes = get_defined_attribute(owner, "__dict__") or {}
-    is_decorator = "__wrapped__" in attributes and (type(owner) is CachedFunction or _is_user_class(type(owner)))
+    is_decorator = "__wrapped__" in attributes and (
+        type(owner) is CachedFunction or is_local_module(type(owner).__module__)
+    )
     if not (is_decorator or issubclass(type(owner), enum.Enum)):
         return {}
     return {name: item for name, item in attributes.items() if not _BUILTIN_ATTRIBUTE.fullmatch(name)}
@@ -155,7 +152,7 @@ def _omit_resources(values: dict[str, Any], get_default: Callable[[str], Any]) -
     settings = {}
     for name, value in values.items():
         with suppress(Exception):
-            if (value is not None or get_default(name) is not None) and AnalysisPickler().dump_bytes(value):
+            if (value is not None or get_default(name) is not None) and pickle_or_omit(value):
                 settings[name] = value
     return settings
 
