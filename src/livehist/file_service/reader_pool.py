@@ -19,7 +19,7 @@ from livehist.model.codec import Buffer
 from livehist.system.anonymous_access import build_confinement, get_connection_variables
 from livehist.system.channel import AsyncChannel
 
-MAX_IDLE_CHANNEL_COUNT = 8  # Per reader.
+MAX_IDLE_CHANNEL_COUNT = 8  # Per reader, and half as many in a larger pool than this.
 
 FetchIndex = Callable[[], Awaitable[bytes]]
 
@@ -66,6 +66,7 @@ class ReaderPool:
 
     def __init__(self, process_count: int, hidden_paths: Sequence[str] = (), fork_client: Forker | None = None) -> None:
         self._readers = [_Reader() for _ in range(process_count)]
+        self._max_idle_count = MAX_IDLE_CHANNEL_COUNT // (1 if process_count <= MAX_IDLE_CHANNEL_COUNT else 2)
         self.fork_client = fork_client or ForkClient(
             "livehist.executor.file_reader", lambda: _build_environment(hidden_paths)
         )
@@ -99,7 +100,8 @@ class ReaderPool:
         except OSError as error:
             raise ReadError(f"the reader process failed: {error}") from error
         except asyncio.CancelledError:
-            if reader.call_count == 1:  # The process may hang, and no other call needs it.
+            # The process may hang. One that has a lent socket must not use it any longer.
+            if reader.call_count == 1 or not is_repeatable:
                 reader.close()
             raise
         finally:
@@ -125,7 +127,7 @@ class ReaderPool:
         except BaseException:
             channel.close()
             raise
-        if reply.needs_index or reader.connection is None or len(reader.idle_channels) >= MAX_IDLE_CHANNEL_COUNT:
+        if reply.needs_index or reader.connection is None or len(reader.idle_channels) >= self._max_idle_count:
             channel.close()
         else:
             reader.idle_channels.append(channel)

@@ -22,10 +22,12 @@ from livehist.file_service.service import FileService
 from livehist.model.credentials import Requester
 from livehist.model.files import StorageRoot
 from livehist.scheduling.transfer_cost import ReadTimes
+from livehist.tasks import cancel_tasks
 from livehist.testing.generator import write_file
 from livehist.transport.credentials import Credentials, TlsFiles, load_node_credentials
 from livehist.transport.handover import RECORD_BYTES
 from livehist.transport.tcp import TcpNetwork
+from livehist.worker.reads import replicas
 from livehist.worker.reads.replicas import ServedReplica
 from livehist.worker.reads.served_roots import ServedRoot
 from livehist.worker.reads.shared_reads import Destination, SharedBuffer
@@ -129,6 +131,27 @@ def test_killed_reader_fails_its_transfer_and_is_replaced(sample, is_sender):
             assert await copy_ranges(replica, [(0, sample.file.size)]) == sample.content
 
     uvloop.run(read_file())
+
+
+def test_cancelled_read_kills_a_reader_that_could_still_write(sample, monkeypatch):
+    async def read_file():
+        async with serve_replica(sample) as replica:
+            await copy_ranges(replica, [(0, 4)])
+            (reader,) = psutil.Process(replica.readers.fork_client.start_server()[0].pid).children()
+            reader.suspend()
+            while reader.status() != psutil.STATUS_STOPPED:
+                await asyncio.sleep(0.01)
+            reads = [asyncio.create_task(copy_ranges(replica, [(0, 4)])) for _ in range(2)]
+            while replica.readers._readers[0].call_count < 2:
+                await asyncio.sleep(0.01)
+            await cancel_tasks(reads[:1])
+            while reader.is_running():
+                await asyncio.sleep(0.01)
+            await asyncio.gather(*reads, return_exceptions=True)
+            assert await copy_ranges(replica, [(0, 4)]) == b"root"
+
+    monkeypatch.setattr(replicas, "READER_STOP_TIMEOUT", 0.01)
+    uvloop.run(asyncio.wait_for(read_file(), 120))
 
 
 @pytest.mark.parametrize("is_admitted", [False, True])

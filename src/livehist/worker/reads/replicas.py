@@ -40,6 +40,8 @@ from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.served_roots import ServedRoot, classify_priority
 from livehist.worker.reads.shared_reads import Destination
 
+READER_STOP_TIMEOUT = 2.0  # After its socket was shut down. The process is then killed.
+
 
 @dataclass
 class ServedReplica:
@@ -107,7 +109,9 @@ class ServedReplica:
                 if not call.done():  # The executor may reuse the region once this has ended.
                     with suppress(OSError):
                         handover.socket.shutdown(socket.SHUT_RDWR)
-                    await asyncio.gather(call, return_exceptions=True)
+                    with suppress(ReadError, TimeoutError):
+                        async with asyncio.timeout(READER_STOP_TIMEOUT):
+                            await call
 
         byte_count = count_extent_bytes(extents)
         message = StreamExtents(self.root.name, self.file, self.requester, self.priority)
