@@ -48,13 +48,13 @@ class _SavedResults:
 
     snapshot: StateSnapshot
     initial_entries: list[tuple[Call, Any]]
+    has_many_misses: bool = False
     inputs: list[FunctionInputs] = field(default_factory=list)
     draw_counts: Counter[bytes] = field(default_factory=Counter)
     result_count: int = 0
     chunk_miss_count: int = 0
     is_reusable: bool = True
     is_cleared: bool = False
-    has_many_misses: bool = False
 
 
 def _compute_fingerprint(contents: Any) -> object:
@@ -133,9 +133,8 @@ class FunctionCaches:
     def _reset_cache(self, function: Any) -> None:
         results = self._results_by_function[function]
         self._replace_entries(function, results.initial_entries)
-        self._results_by_function[function] = _SavedResults(
-            results.snapshot.create_sibling(), results.initial_entries, has_many_misses=results.has_many_misses
-        )
+        snapshot = self.list_snapshots()[0].create_child()
+        self._results_by_function[function] = _SavedResults(snapshot, results.initial_entries, results.has_many_misses)
 
     def _replace_entries(self, function: Any, entries: Iterable[tuple[Call, Any]]) -> None:
         CachedFunction.cache_clear(function)

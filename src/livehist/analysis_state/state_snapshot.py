@@ -59,7 +59,6 @@ class StateSnapshot:
         self.problem: str | None = None
         self._library_objects = library_objects
         self._objects: dict[int, object] = {}  # Holding each object keeps its ID unique.
-        self._parent = parent
         self._parent_objects: dict[int, object] = {} if parent is None else parent._objects
         self._library_container_ids: set[int] = set()
         self._tables: dict[ContainerTable, StateOrigin] = {}
@@ -77,9 +76,6 @@ class StateSnapshot:
 
     def create_child(self) -> "StateSnapshot":
         return StateSnapshot(self._library_objects, self)
-
-    def create_sibling(self) -> "StateSnapshot":
-        return StateSnapshot(self._library_objects, self._parent)
 
     def list_objects(self, object_type: type) -> list[Any]:
         """Return the objects of exactly `object_type`, in an order that is the same in every executor."""

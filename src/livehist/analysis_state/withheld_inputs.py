@@ -109,13 +109,12 @@ class WithheldInputGuard:
         self.directory = directory
         self.opened_files = OpenedFiles(directory.path, directory.files_directory)
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
-        self._imported_modules = environment.imported_modules
+        is_compared = artifact.format_version >= FIRST_CHECKED_FORMAT_VERSION
+        self._imported_modules = [] if is_compared else environment.imported_modules
         self._open_pickle = open_pickle
         self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None
         self._compared_modules = artifact.expected_import.module_names
-        if artifact.format_version >= FIRST_CHECKED_FORMAT_VERSION:
-            self._imported_modules = []
         self.tolerated_lookup_count, self._tolerates_arguments = 0, False
         self.missing_packages: dict[str, None] = {}
         self.missing_paths: dict[str, None] = {}

@@ -31,6 +31,7 @@ from livehist.executor.correction_cache import SetSource
 from livehist.executor.derived_outputs import DerivedOutputs, copy_table
 from livehist.executor.held_sums import HeldSums
 from livehist.executor.loader import AnalysisLoader
+from livehist.executor.probes.prefilled_state import ChunkCalls
 from livehist.executor.probes.state_probes import StateProbes
 from livehist.executor.profiler import Profiler
 from livehist.executor.protocol import (
@@ -413,9 +414,8 @@ class Executor:
             ):
                 if channel is None:
                     return run_chunk()
-                value = self._probes.run_checked_call(
-                    part, run_chunk, reset_state, iter_half_calls, run_range, writes_files=output_directory is not None
-                )
+                calls = ChunkCalls(run_chunk, reset_state, iter_half_calls, run_range)
+                value = self._probes.run_checked_call(part, calls, writes_files=output_directory is not None)
             if columns.read_error is not None:
                 raise columns.read_error
             derived_outputs = DerivedOutputs(channel, position, part, job.options)

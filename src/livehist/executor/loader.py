@@ -133,9 +133,6 @@ class AnalysisLoader:
         contents = [record.read_contents() for record in self.list_changed_records()]
         return [*contents, *self.function_caches.list_changed_values()]
 
-    def is_seeded_per_chunk(self, generator: Any) -> bool:
-        return any(generator in snapshot for snapshot in self.function_caches.list_snapshots())
-
     def reset_streams(self, seed: bytes | None = None) -> None:
         """Like `reset_state`, but keep all changes except the random numbers that were drawn."""
         self._seed = seed or self._seed

@@ -9,10 +9,10 @@ import math
 import numbers
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Iterator, Mapping, Sized
 from contextlib import ExitStack, suppress
 from types import FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 import boost_histogram
 import numpy as np
@@ -217,6 +217,18 @@ def describe_entry(record: Record, key: Any, snapshot: StateSnapshot, depth: int
     return f"{owner_name}.{key}".removeprefix(".")
 
 
+class ChunkCalls(NamedTuple):
+    run_chunk: Callable[[], Any]
+    reset_state: Callable[[], None]
+    iter_half_calls: Callable[[], Iterator[Callable[[], Any]]]  # Each resets the state, and runs one half of the chunk.
+    run_range: Callable[[int, int], Any]  # Runs a range of entries, and keeps the state.
+
+    def repeat_call(self) -> Any:
+        with discard_printed_text():
+            self.reset_state()
+            return self.run_chunk()
+
+
 class PrefilledStateGuard:
     def __init__(self, loader: AnalysisLoader) -> None:
         self._loader = loader
@@ -226,30 +238,22 @@ class PrefilledStateGuard:
         self._lazy_variables: tuple[StateSnapshot | None, list[LazyVariable]] = None, []
         self._read_names: set[str] = set()  # Of the lazy variables.
 
-    def run_analysis(
-        self,
-        run_chunk: Callable[[], Any],
-        reset_state: Callable[[], None],
-        half_calls: Iterable[Callable[[], Any]],
-        is_trusted: bool,
-    ) -> Any:
-        """Return the outputs of `run_chunk`, which is called again the first time that it modifies prefilled state.
+    def run_analysis(self, calls: ChunkCalls, is_trusted: bool) -> Any:
+        """Return the outputs of the chunk, which is run again the first time that it modifies prefilled state.
 
-        Each of `half_calls` resets the state and runs the analysis on one half of the chunk. With `is_trusted`, only an
-        accumulator is probed, and other state is accepted.
+        With `is_trusted`, only an accumulator is probed, and other state is accepted.
         """
-        outputs = self._check_extrema(run_chunk, reset_state, run_chunk())
+        outputs = self._check_extrema(calls, calls.run_chunk())
         self._check_returned_containers(outputs)
         if name_by_entry := self._find_entries():
             output_ids = {id(value) for _, value, _ in _iter_output_nodes(outputs)}
             others = {entry: name for entry, name in name_by_entry.items() if not _is_accumulator(*entry, output_ids)}
             self._accepted_names.update(others.values() if is_trusted else ())
             with discard_printed_text():
-                if not is_trusted and self._accept_settings(others, half_calls):
-                    reset_state()
-                    outputs = run_chunk()
+                if not is_trusted and self._accept_settings(others, calls):
+                    outputs = calls.repeat_call()
                 if names := set(self._find_entries().values()):
-                    outputs = self._probe_state(run_chunk, reset_state, outputs, names)
+                    outputs = self._probe_state(calls, outputs, names)
             self._accepted_names |= names
         return outputs
 
@@ -263,13 +267,11 @@ class PrefilledStateGuard:
     def has_lazy_variables(self) -> bool:
         return any(variable.name in self._read_names for variable in self._list_lazy_variables())
 
-    def check_lazy_variables(
-        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], digests: _Digests
-    ) -> None:
+    def check_lazy_variables(self, calls: ChunkCalls, digests: _Digests) -> None:
         """Refuse a variable that the first call sets, if the outputs' `digests` depend on a trial call's value."""
         for index, variable in enumerate(self._list_lazy_variables()):
             if variable.name in self._read_names:
-                self._probe_lazy_variable(index, run_chunk, reset_state, digests)
+                self._probe_lazy_variable(index, calls, digests)
 
     def _list_lazy_variables(self) -> list[LazyVariable]:
         """Loading the analysis again replaces its snapshot, but keeps the order of these."""
@@ -277,17 +279,14 @@ class PrefilledStateGuard:
             self._lazy_variables = snapshot, list_lazy_variables(snapshot, self._loader.artifact)
         return self._lazy_variables[1]
 
-    def _probe_lazy_variable(
-        self, index: int, run_chunk: Callable[[], Any], reset_state: Callable[[], None], expected: _Digests
-    ) -> None:
+    def _probe_lazy_variable(self, index: int, calls: ChunkCalls, expected: _Digests) -> None:
         for _ in range(_CONFIRMATION_COUNT):
-            reset_state()
+            calls.reset_state()
             variable, snapshot = self._list_lazy_variables()[index], self._loader.snapshot
-            first = self._run_first_call(variable, run_chunk)
+            first = self._run_first_call(variable, calls.run_chunk)
             if first is None or first == expected:
                 return
-            reset_state()
-            if not (expected := _select_differences(expected, compute_leaf_digests(run_chunk()), first)):
+            if not (expected := _select_differences(expected, compute_leaf_digests(calls.repeat_call()), first)):
                 return
         raise AnalysisRefusedError(
             f"its first call sets {describe_entry(variable.record, variable.name, snapshot)}, which was already set "
@@ -305,7 +304,7 @@ class PrefilledStateGuard:
             return None
         return None if variable.record.owner.get(variable.name) is variable.initial_value else digests
 
-    def _accept_settings(self, name_by_entry: dict[_Entry, str], half_calls: Iterable[Callable[[], Any]]) -> bool:
+    def _accept_settings(self, name_by_entry: dict[_Entry, str], calls: ChunkCalls) -> bool:
         """Accept the attributes that get one value whatever the events. Return whether that took further calls."""
         origins = self._loader.snapshot.origins
         settings = {
@@ -315,14 +314,14 @@ class PrefilledStateGuard:
         }
         if not settings:
             return False
-        for run_half in half_calls:
+        for run_half in calls.iter_half_calls():
             with suppress(Exception):  # The analysis may require more events.
                 run_half()
             settings &= {(name, _compute_entry_digest(*entry)) for entry, name in self._find_entries().items()}
         self._accepted_names.update(name for name, _ in settings)
         return True
 
-    def _check_extrema(self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any) -> Any:
+    def _check_extrema(self, calls: ChunkCalls, outputs: Any) -> Any:
         """Refuse a `Max` or `Min` whose value the client left in a variable that a more extreme value would replace.
 
         Such a value affects the result only if no chunk exceeds it, so one conclusive probe per output suffices.
@@ -333,9 +332,8 @@ class PrefilledStateGuard:
             names: set[str] | None = set()
             if keys_by_record := self._find_client_number(number):
                 with discard_printed_text():
-                    names = self._probe_extremum(run_chunk, output_key, number, keys_by_record)
-                    reset_state()
-                    outputs = run_chunk()
+                    names = self._probe_extremum(calls.run_chunk, output_key, number, keys_by_record)
+                    outputs = calls.repeat_call()
             if names and _read_extrema(outputs).get(output_key) == number:
                 raise _build_refusal(names)
             if names is not None:
@@ -415,19 +413,16 @@ class PrefilledStateGuard:
         self._accepted_entries.update(entry for entry, name in names.items() if name in self._accepted_names)
         return {entry: name for entry, name in names.items() if name not in self._accepted_names}
 
-    def _probe_state(
-        self, run_chunk: Callable[[], Any], reset_state: Callable[[], None], outputs: Any, names: set[str]
-    ) -> Any:
+    def _probe_state(self, calls: ChunkCalls, outputs: Any, names: set[str]) -> Any:
         """Return new outputs from the initial state, unless a reproducible output depends on the prefilled state."""
         expected = compute_leaf_digests(outputs)
         for _ in range(_CONFIRMATION_COUNT):
             self._carry_over_entries(list(self._find_entries()))
             try:
-                carried = compute_leaf_digests(run_chunk())
+                carried = compute_leaf_digests(calls.run_chunk())
             except Exception:  # The analysis cannot run twice on this state, so no trial call has modified it.
                 carried = expected
-            reset_state()
-            repeated = compute_leaf_digests(outputs := run_chunk())
+            repeated = compute_leaf_digests(outputs := calls.repeat_call())
             if not (expected := _select_differences(expected, repeated, carried)):
                 return outputs
         raise _build_refusal(names)

@@ -8,7 +8,7 @@ get the first call's numbers.
 import functools
 import operator
 import random
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from types import SimpleNamespace
 from typing import Any, NamedTuple
@@ -20,7 +20,7 @@ from livehist.analysis_state.global_generators import has_used_numba_generators,
 from livehist.analysis_state.state_records import MappingRecord, Record, list_changed_keys
 from livehist.analysis_state.state_snapshot import StateSnapshot
 from livehist.executor.loader import AnalysisLoader
-from livehist.executor.probes.prefilled_state import ALL_ENTRIES, compute_leaf_digests, describe_entry
+from livehist.executor.probes.prefilled_state import ALL_ENTRIES, ChunkCalls, compute_leaf_digests, describe_entry
 from livehist.model.chunks import Chunk
 from livehist.model.failures import AnalysisRefusedError
 from livehist.shipping.aliases import list_reachable_objects
@@ -205,7 +205,6 @@ def _tolerate_errors(loader: AnalysisLoader) -> Iterator[None]:
 
 
 def check_stored_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRange) -> None:
-    """`run_range` runs the analysis on a range of entries, and keeps its state."""
     path = None
     with _tolerate_errors(loader):
         path = _Probe(loader, chunk, run_range).find_stored_numbers()
@@ -218,10 +217,10 @@ def check_stored_numbers(loader: AnalysisLoader, chunk: Chunk, run_range: RunRan
         )
 
 
-def check_seeds(loader: AnalysisLoader, run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]) -> None:
+def check_seeds(loader: AnalysisLoader, calls: ChunkCalls) -> None:
     """Check the call that has just ended, by further calls."""
     seeds = take_explicit_seeds()
-    if (seeds or has_used_numba_generators()) and _repeats_stream(loader, seeds, run_chunk, half_calls):
+    if (seeds or has_used_numba_generators()) and _repeats_stream(loader, seeds, calls):
         raise AnalysisRefusedError(
             "it seeds a random generator only in its first call, or from a count of its calls. Every chunk "
             "is a first call, so all would get the same random numbers. Create the generator in the "
@@ -229,25 +228,23 @@ def check_seeds(loader: AnalysisLoader, run_chunk: Callable[[], Any], half_calls
         )
 
 
-def _repeats_stream(
-    loader: AnalysisLoader, seeds: set[int], run_chunk: Callable[[], Any], half_calls: Iterable[Callable[[], Any]]
-) -> bool:
+def _repeats_stream(loader: AnalysisLoader, seeds: set[int], calls: ChunkCalls) -> bool:
     """Return whether a second call would draw other numbers than the first, whose own are those of any chunk."""
     generators = _list_new_generators(loader)
     end_states = loader.dump_streams(generators)
     loader.reset_streams()
     start_states = loader.dump_streams(generators)
-    later_seeds = _collect_seeds(run_chunk)
+    later_seeds = _collect_seeds(calls.run_chunk)
     states = zip(start_states, end_states, loader.dump_streams(generators), strict=False)
     continued_states = {end for start, end, later in list(states)[1:] if later not in (start, end)}
     has_other_seeds = bool(seeds - later_seeds and later_seeds - seeds)
     if continued_states and not has_other_seeds:
         loader.reset_state(_OTHER_CHUNK_SEED)
-        _collect_seeds(run_chunk)
+        _collect_seeds(calls.run_chunk)
         continued_states.intersection_update(loader.dump_streams(_list_new_generators(loader)))
     if not (continued_states or has_other_seeds):
         return False
-    first_half, second_half = map(_collect_seeds, half_calls)  # The seed may still come from the events.
+    first_half, second_half = map(_collect_seeds, calls.iter_half_calls())  # The seed may come from the events.
     return (seeds - later_seeds or seeds) <= second_half or bool(second_half and first_half == second_half)
 
 
@@ -259,7 +256,7 @@ def _list_new_generators(loader: AnalysisLoader) -> list[Any]:
         )
         if isinstance(part, GENERATOR_TYPES)
         and not isinstance(part, random.SystemRandom | np.random.SeedSequence)
-        and not loader.is_seeded_per_chunk(part)
+        and not any(part in snapshot for snapshot in loader.function_caches.list_snapshots())  # Seeded per chunk.
     ]
 
 

@@ -1,13 +1,11 @@
 """Decides in which calls the guards repeat the analysis to examine its state. See journal/state-probes.md."""
 
-import functools
-from collections.abc import Callable, Iterator
 from typing import Any
 
 from livehist.analysis_state.global_generators import has_used_numba_generators, take_explicit_seeds
 from livehist.executor.loader import AnalysisLoader
-from livehist.executor.probes.prefilled_state import PrefilledStateGuard, compute_leaf_digests
-from livehist.executor.probes.random_numbers import RunRange, check_seeds, check_stored_numbers, may_carry_numbers
+from livehist.executor.probes.prefilled_state import ChunkCalls, PrefilledStateGuard, compute_leaf_digests
+from livehist.executor.probes.random_numbers import check_seeds, check_stored_numbers, may_carry_numbers
 from livehist.executor.splitting import discard_printed_text
 from livehist.model.chunks import Chunk
 from livehist.shipping.aliases import list_reachable_objects
@@ -39,33 +37,19 @@ class StateProbes:
         self._seen_datasets: set[str] = set()
         self._has_trusted = False
 
-    def run_checked_call(
-        self,
-        part: Chunk,
-        run_chunk: Callable[[], Any],
-        reset_state: Callable[[], None],
-        iter_half_calls: Callable[[], Iterator[Callable[[], Any]]],
-        run_range: RunRange,
-        writes_files: bool,
-    ) -> Any:
+    def run_checked_call(self, part: Chunk, calls: ChunkCalls, writes_files: bool) -> Any:
         """Return the outputs of a call from the initial state, after the checks that may repeat it."""
-
-        def repeat_call() -> Any:
-            with discard_printed_text():
-                reset_state()
-                return run_chunk()
-
         is_probed = part.is_probed and part.dataset not in self._probed_datasets
         if is_probed and self._has_trusted:
             self._forget_acceptances()
         is_trusted = not (part.is_probed or part.dataset in self._seen_datasets)
-        run_first = functools.partial(self._state_guard.observe_lazy_variables, run_chunk) if is_probed else run_chunk
-        outputs = self._state_guard.run_analysis(run_first, reset_state, iter_half_calls(), is_trusted)
+        observed = calls._replace(run_chunk=lambda: self._state_guard.observe_lazy_variables(calls.run_chunk))
+        outputs = self._state_guard.run_analysis(observed if is_probed else calls, is_trusted)
         self._has_trusted |= is_trusted
         self._seen_datasets.add(part.dataset)
         self._probed_datasets.update([part.dataset] if is_probed else [])
         if self._loader.has_used_stale_code():
-            outputs = repeat_call()
+            outputs = calls.repeat_call()
         has_seeded = bool(take_explicit_seeds()) or has_used_numba_generators()
         checks_numbers = part.stop - part.start > 1 and self._record_use(part.dataset, has_seeded) and not is_trusted
         checks_variables = is_probed and self._state_guard.has_lazy_variables()
@@ -74,13 +58,13 @@ class StateProbes:
         is_reusable = not writes_files and _is_self_contained(outputs)
         digests = compute_leaf_digests(outputs) if is_reusable or checks_variables else {}
         with discard_printed_text():
-            if checks_numbers and may_carry_numbers(self._loader, part, run_range, has_seeded):
-                repeat_call()
-                check_seeds(self._loader, run_chunk, iter_half_calls())
-                check_stored_numbers(self._loader, part, run_range)
+            if checks_numbers and may_carry_numbers(self._loader, part, calls.run_range, has_seeded):
+                calls.repeat_call()
+                check_seeds(self._loader, calls)
+                check_stored_numbers(self._loader, part, calls.run_range)
             if checks_variables:
-                self._state_guard.check_lazy_variables(run_chunk, reset_state, digests)
-        return outputs if is_reusable and compute_leaf_digests(outputs) == digests else repeat_call()
+                self._state_guard.check_lazy_variables(calls, digests)
+        return outputs if is_reusable and compute_leaf_digests(outputs) == digests else calls.repeat_call()
 
     def _record_use(self, dataset: str, has_seeded: bool) -> bool:
         """Return whether the last call has both left state and used random generators, in a new way for `dataset`."""
