@@ -7,7 +7,6 @@ from collections.abc import Mapping, Sequence
 
 from pyroaring import BitMap
 
-from livehist.control.attempts import AttemptTable
 from livehist.model.chunks import Chunk, build_subchunks
 from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
@@ -15,7 +14,8 @@ from livehist.model.job_reports import Backlog
 from livehist.model.queries import Job
 from livehist.model.subchunks import Division, select_subchunks
 from livehist.scheduling.job import PlannedJob
-from livehist.submaster.retries import ChunkFailures, StartupFailures
+from livehist.submaster.chunk_failures import ChunkFailures
+from livehist.submaster.startup_failures import StartupFailures
 
 
 class SiteJob(PlannedJob):
@@ -26,8 +26,8 @@ class SiteJob(PlannedJob):
 
     def __init__(self, spec: Job) -> None:
         super().__init__(spec)
-        self.startup_failures = StartupFailures(attempts := AttemptTable())
-        self.chunk_failures = ChunkFailures(attempts)
+        self.startup_failures = StartupFailures()
+        self.chunk_failures = ChunkFailures()
         self.chunks: dict[int, Chunk] = {}
         self.chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.remote_chunks_by_root: defaultdict[str, BitMap] = defaultdict(BitMap)
