@@ -145,7 +145,14 @@ class Checker:
             self._world.trace(f"COMMIT {format_value(state.info)} {format_value(state.coverage)} {state.blobs}")
             self._reference_blobs(key, state.blobs)
             history = self.histories[state.info.id]
-            (self._record_restoration if history.volume_key else self._record_commit)(history, state)
+            if history.volume_key:
+                self._record_restoration(history, state)
+            elif (
+                history.has_ended and history.commits[-1].state.inline_total and state.blobs and not state.inline_total
+            ):
+                self._record_moved_total(history, state)
+            else:
+                self._record_commit(history, state)
 
     def check_transaction_end(self):
         if keys := sorted(self._rewritten_keys.intersection(self._blobs_by_key)):
@@ -291,6 +298,16 @@ class Checker:
         if key not in self._blobs_by_key:
             self._reference_blobs(key, [volume.records_blob, volume.names_blob])
             self._blobs_by_key[key] = names
+
+    def _record_moved_total(self, history, state):
+        time, previous = history.commits[-1]
+        is_unchanged = (
+            msgspec.structs.replace(state, inline_total=previous.inline_total, blobs=state.blobs[1:]) == previous
+        )
+        if not is_unchanged or self._blob_contents[state.blobs[0]] != previous.inline_total:
+            raise Violation("P3", f"query {state.info.id} changed when its total moved from its record to a blob")
+        self._world.counts["total moved to a blob"] += 1
+        history.commits[-1] = Commit(time, state)
 
     def _record_restoration(self, history, state):
         if state != history.commits[-1].state:

@@ -303,6 +303,7 @@ class QueryRunner:
         if not committer.query.status.is_final:
             self._tasks.spawn(self._run_job(self._add_job(committer.query)))
         self.retain_result(committer.query)
+        await committer.query.move_inline_total()
 
 
 def _estimate_result_bytes(query: StoredQuery) -> int:

@@ -51,6 +51,7 @@ MAX_STORED_LOG_CHARACTERS = 16 * 1024
 PUBLICATION_POLL_SECONDS = 0.05
 MAX_CONCURRENT_PARTS = 5  # Of one commit's blobs. One of the blob store's permits remains for other queries.
 MAX_INLINE_TOTAL_BYTES = 16 << 10  # A new leader reads those of all running queries before it answers.
+FINAL_INLINE_FACTOR = 4  # For a total that completes its query, and is inline only briefly.
 WATCH_SECONDS = 15.0  # A query counts as watched for this long after a request for its progress.
 
 
@@ -328,7 +329,7 @@ class StoredQuery:
         if total.derived or total.coverage == all_chunks:  # Another commit ends a query that has derived files.
             change = StatusChange(Status.RUNNING if total.derived else Status.COMPLETE)
         with self._announce_view(total, change.status), contextlib.ExitStack() as resources:
-            if not conditions and change.status is not Status.COMPLETE and _fits_state_record(draft):
+            if not conditions and self._fits_state_record(draft, change.status):
                 state = replace(self.state, inline_total=b"".join((await draft.content.read_part(0)).content), blobs=[])
             else:
                 storing = self.store_parts(draft.content, resources, is_temporary=change.status is Status.RUNNING)
@@ -351,6 +352,24 @@ class StoredQuery:
                 derived_byte_count=sum(file.size for file in list_part_files(total.derived)),
                 event_count_by_site=info.event_count_by_site | added,
             )
+
+    def _fits_state_record(self, draft: CommitDraft, status: Status) -> bool:
+        """Such a total needs no file, call or round trip of its own, only a part of a shared transaction."""
+        max_bytes = MAX_INLINE_TOTAL_BYTES
+        if status is Status.COMPLETE:  # It still becomes a blob, so a sole master would save no time.
+            max_bytes *= FINAL_INLINE_FACTOR * (len(self._blobs.replicas) > 1)
+        is_whole = draft.is_checkpoint and draft.content.parts.count == 1 and draft.total.byte_count <= SMALL_BLOB_BYTES
+        return is_whole and draft.content.estimate_bytes() <= max_bytes
+
+    async def move_inline_total(self) -> None:
+        """Keep the records of complete queries small. The view stays the same, and so does its sequence number."""
+        if self.status is not Status.COMPLETE or not self.state.inline_total:
+            return
+        with contextlib.suppress(UnavailableError), contextlib.ExitStack() as resources:  # It then stays inline.
+            resources.callback(self._blobs.release, blob := await self._blobs.put(self.id, [self.state.inline_total]))
+            async with self.lock:
+                self.check_valid()
+                await self._write_state(replace(self.state, inline_total=b"", blobs=[blob, *self.state.blobs]), None)
 
     @contextlib.contextmanager
     def _announce_view(self, total: Total, status: Status) -> Iterator[None]:
@@ -413,9 +432,3 @@ class StoredQuery:
         lengths = itertools.accumulate(len(record.text) for record in reversed(self.logs))
         count = sum(length <= MAX_STORED_LOG_CHARACTERS for length in lengths)
         return list(self.logs)[len(self.logs) - count :]
-
-
-def _fits_state_record(draft: CommitDraft) -> bool:
-    """Such a total needs no file, call or round trip of its own, only a part of a shared transaction."""
-    is_whole = draft.is_checkpoint and draft.content.parts.count == 1 and draft.total.byte_count <= SMALL_BLOB_BYTES
-    return is_whole and draft.content.estimate_bytes() <= MAX_INLINE_TOTAL_BYTES
