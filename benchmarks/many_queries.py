@@ -1,4 +1,4 @@
-"""The leader under a burst of queries with tiny results: `python -m benchmarks.many_queries`.
+"""The leader under a burst of queries with small results: `python -m benchmarks.many_queries`.
 
 Each query has its own user and 20,000 files. The masters and sub-masters are real, the links are emulated, and the
 workers are those of `simulated_workers`. The burst is submitted, runs for a while, and is stopped. Every stopped
@@ -24,6 +24,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--queries", type=int, default=1000)
     parser.add_argument("--masters", type=int, default=3)
+    parser.add_argument("--numbers", type=int, default=0, help="in each result, beside its checksum")
     parser.add_argument("--workers", type=int, default=120)
     parser.add_argument("--slots", type=int, default=20)
     parser.add_argument("--worker-processes", type=int, default=4)
@@ -74,7 +75,9 @@ def sample_ages(client, arguments):
 
 def main():
     arguments = parse_arguments()
-    settings = FleetSettings(arguments.workers, arguments.slots, arguments.worker_processes, 20_000, chunk_seconds=1.0)
+    settings = FleetSettings(
+        arguments.workers, arguments.slots, arguments.worker_processes, 20_000, 1.0, padding_length=arguments.numbers
+    )
     context, process_count = multiprocessing.get_context("spawn"), arguments.client_processes
     with start_fleet(settings, arguments.masters) as fleet, ThreadPoolExecutor(CONCURRENT_CALL_COUNT) as threads:
         fleet.client.register_dataset("data", "data")

@@ -63,6 +63,7 @@ class FleetSettings:
     file_counts: dict[str, int] = field(default_factory=dict)
     large_result_datasets: tuple[str, ...] = ()
     chunk_seconds_by_dataset: dict[str, float] = field(default_factory=dict)  # Overrides `chunk_seconds`.
+    padding_length: int = 0  # Of an array of arbitrary numbers in every result.
 
     def list_file_indexes(self, dataset):
         return range(self.file_counts.get(dataset, self.files_per_dataset))
@@ -132,6 +133,8 @@ class SleepingExecutors(TimedExecutors):
         super().__init__()
         self._chunk_seconds = defaultdict(lambda: settings.chunk_seconds, settings.chunk_seconds_by_dataset)
         self._large_result_datasets = settings.large_result_datasets
+        padding = np.random.default_rng(0).random(settings.padding_length)
+        self._extra_outputs = {"padding": padding} if settings.padding_length else {}
         self._samples = samples
 
     async def compute_result(self, job, run, servers):
@@ -143,7 +146,8 @@ class SleepingExecutors(TimedExecutors):
         if not (chunks := run.chunks[: run.started_count]):
             return RunResult()
         checksum = sum(compute_checksum(chunk.file.name) for chunk in chunks)
-        partial = Partial(BitMap(chunk.index for chunk in chunks), Outputs.from_user({"checksum": checksum}, 0))
+        outputs = Outputs.from_user({"checksum": checksum, **self._extra_outputs}, 0)
+        partial = Partial(BitMap(chunk.index for chunk in chunks), outputs)
         if chunks[0].dataset in self._large_result_datasets:
             await asyncio.to_thread(partial.outputs.merge, _build_large_outputs())
             self._samples.chunk_ends += [(time.monotonic(), chunk.file.name) for chunk in chunks]

@@ -6,34 +6,34 @@ import logging
 import os
 import subprocess
 import sys
-from collections.abc import Mapping
 
 import msgspec
 
 from livehist.storage.etcd import hang_detector
 from livehist.storage.etcd.process import EtcdTlsFiles
 from livehist.storage.etcd.store import build_transaction
+from livehist.storage.metadata.fenced import Entries
+from livehist.tasks import get_time
 
-RESTART_DELAY_SECONDS = 2.0
+MIN_START_INTERVAL_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
 
-async def run_hang_detector(
-    endpoint: str, tls: EtcdTlsFiles, conditions: Mapping[str, bytes | None], writes: Mapping[str, bytes | None]
-) -> None:
-    """Until this is cancelled, the transaction is sent to `endpoint` whenever the calling event loop hangs."""
+async def run_hang_detector(endpoints: list[str], tls: EtcdTlsFiles, conditions: Entries, writes: Entries) -> None:
+    """Until this is cancelled, the transaction is sent to etcd whenever the calling event loop hangs."""
     settings = {name: str(path) for name, path in tls._asdict().items()} | {
         "pid": os.getpid(),
-        "endpoint": endpoint,
+        "endpoints": endpoints,
         "transaction": msgspec.json.encode(build_transaction(conditions, writes)).decode(),
     }
     while True:
+        started_at = get_time()
         try:
             await _send_heartbeats([sys.executable, "-I", "-S", hang_detector.__file__, json.dumps(settings)])
         except OSError as error:
             logger.info("the hang detector is restarted: %s", error)
-        await asyncio.sleep(RESTART_DELAY_SECONDS)
+        await asyncio.sleep(started_at + MIN_START_INTERVAL_SECONDS - get_time())
 
 
 async def _send_heartbeats(command: list[str]) -> None:

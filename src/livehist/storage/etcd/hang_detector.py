@@ -30,12 +30,15 @@ def has_active_thread(pid: int) -> bool:
 
 
 def post_transaction(settings: dict[str, Any]) -> None:
+    """Send it to the first member that applies or rejects it."""
     context = ssl.create_default_context(cafile=settings["ca_file"])
     context.load_cert_chain(settings["certificate_file"], settings["key_file"])
-    connection = http.client.HTTPSConnection(settings["endpoint"], timeout=TIMEOUT_SECONDS, context=context)
-    with contextlib.closing(connection):
-        connection.request("POST", "/v3/kv/txn", settings["transaction"])
-        connection.getresponse().read()
+    for endpoint in settings["endpoints"]:
+        connection = http.client.HTTPSConnection(endpoint, timeout=TIMEOUT_SECONDS, context=context)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("POST", "/v3/kv/txn", settings["transaction"])
+            if connection.getresponse().status == http.HTTPStatus.OK:
+                return
 
 
 def main() -> None:
@@ -46,7 +49,7 @@ def main() -> None:
                 return
             idle_sample_count = 0
             continue
-        with contextlib.suppress(OSError, http.client.HTTPException):  # The lease still expires.
+        with contextlib.suppress(OSError):  # The lease still expires.
             idle_sample_count += not has_active_thread(settings["pid"])
             if idle_sample_count >= MIN_IDLE_SAMPLE_COUNT:
                 idle_sample_count = 0

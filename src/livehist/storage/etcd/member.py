@@ -128,8 +128,8 @@ class EtcdMember:
         return MemberStore(endpoints, self._client_context, self._get_etcd_cluster_id)
 
     def create_hang_detector(self) -> HangDetector | None:
-        tls = self._configuration.tls
-        return functools.partial(run_hang_detector, self._member.endpoint, tls) if tls else None
+        tls, endpoints = self._configuration.tls, [member.endpoint for member in (self._member, *self._peers)]
+        return functools.partial(run_hang_detector, endpoints, tls) if tls else None
 
     def _get_etcd_cluster_id(self) -> str:
         """The state file of an earlier release has none, and a full disk keeps it so."""
