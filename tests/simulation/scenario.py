@@ -167,6 +167,8 @@ class Scenario:
             self.limits["livehist.master.queries.stored_query.MAX_INLINE_TOTAL_BYTES"] = 0
         if seed % INLINE_SEED_PERIOD == 1:
             self.limits |= TAKEOVER_LIMITS
+        if seed % INLINE_SEED_PERIOD == 2:  # Concurrent blobs share a call.
+            self.limits["livehist.storage.blobs.replica.MAX_SMALL_CALLS"] = 1
         self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
 
     def _assign_memory(self):

@@ -4,9 +4,10 @@ from livehist.model.message import Message
 
 
 class WriteBlob(Message):
-    """Store the payload. The response, `Done`, follows the fsync."""
+    """Store the payload, which ends with the contents of any further blobs. `Done` follows all fsyncs."""
 
     name: str
+    further_sizes: dict[str, int] = {}  # By name.
 
 
 class ReadBlob(Message):

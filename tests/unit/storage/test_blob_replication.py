@@ -56,6 +56,18 @@ async def test_put_tolerates_one_full_or_stalled_disk(content, faulty_address, a
 
 
 @run_with_virtual_clock
+async def test_concurrent_small_blobs_share_calls():
+    masters, contents = Masters(), [bytes([index]) * index for index in range(100)]
+    _, blobs = await masters.elect_leader("a")
+    with mock.patch.object(masters, "call", wraps=masters.call) as call:
+        names = await asyncio.gather(*(blobs.put(str(len(content)), [content]) for content in contents))
+        await asyncio.sleep(1)
+    assert call.call_count < 40
+    for store in masters.stores.values():
+        assert [await store.read(name) for name in names] == contents
+
+
+@run_with_virtual_clock
 async def test_put_without_a_majority_fails_and_its_copy_is_collected():
     masters = Masters()
     blobs = await masters.start_leader("a", set())

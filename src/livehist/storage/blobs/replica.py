@@ -2,23 +2,32 @@
 
 import asyncio
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from livehist.errors import DiskFullError, LivehistError, NotFoundError, UnavailableError
 from livehist.model.blob_messages import BlobCount, CountBlobs, DeleteBlobs, ListBlobs, ReadBlob, WriteBlob
 from livehist.model.codec import Buffer, count_bytes, decode
-from livehist.storage.blobs.names import ARCHIVE_OWNER, parse_blob_name
+from livehist.storage.blobs.names import ARCHIVE_OWNER, SMALL_BLOB_BYTES, parse_blob_name
 from livehist.storage.interface import BlobStore
 from livehist.transport.interface import Network
 
 REPLICA_ERRORS = (LivehistError, OSError)
 
+MAX_SMALL_CALLS = 8  # Of writes. They stay within the idle connections that the pool keeps.
+MAX_BLOBS_PER_CALL = 16
 _MAX_SMALL_READS = 64  # Each needs a connection.
 _PROBE_TIMEOUT_SECONDS = 3.0
 _CALL_TIMEOUT_SECONDS = 5.0
 # No byte moves on the connection while the peer accesses its disk.
 _MIN_DISK_BYTES_PER_SECOND = 5e6
+
+
+class _Write(NamedTuple):
+    name: str
+    content: Sequence[Buffer]
+    result: asyncio.Future[None]
 
 
 class RemoteBlobStore:
@@ -27,10 +36,40 @@ class RemoteBlobStore:
     def __init__(self, network: Network, address: str) -> None:
         self._network = network
         self._address = address
+        self._small_writes: deque[_Write] = deque()  # Those that wait for a call.
+        self._small_calls: set[asyncio.Task[None]] = set()
 
     async def write(self, name: str, content: Sequence[Buffer]) -> None:
-        timeout = _compute_timeout(count_bytes(content))
-        await self._network.call(self._address, WriteBlob(name), content, timeout=timeout)
+        """Small blobs share their calls once several are in flight, since each call needs a connection."""
+        write = _Write(name, content, asyncio.get_running_loop().create_future())
+        if count_bytes(content) > SMALL_BLOB_BYTES:
+            return await self._call_write([write])
+        self._small_writes.append(write)
+        if len(self._small_calls) < MAX_SMALL_CALLS:
+            self._small_calls.add(asyncio.create_task(self._send_small_writes()))
+        await write.result
+
+    async def _send_small_writes(self) -> None:
+        try:
+            while group := self._take_group():
+                [error] = await asyncio.gather(self._call_write(group), return_exceptions=True)
+                for result in (write.result for write in group if not write.result.cancelled()):
+                    result.set_exception(error) if error else result.set_result(None)
+        finally:
+            self._small_calls.discard(asyncio.current_task())
+
+    def _take_group(self) -> list[_Write]:
+        group: list[_Write] = []
+        while self._small_writes and len(group) < MAX_BLOBS_PER_CALL:
+            if not (write := self._small_writes.popleft()).result.cancelled():
+                group.append(write)
+        return group
+
+    async def _call_write(self, writes: list[_Write]) -> None:
+        first, *others = {write.name: write for write in writes}.values()
+        message = WriteBlob(first.name, {write.name: count_bytes(write.content) for write in others})
+        content = [buffer for write in (first, *others) for buffer in write.content]
+        await self._network.call(self._address, message, content, timeout=_compute_timeout(count_bytes(content)))
 
     async def read(self, name: str) -> Buffer:
         properties = parse_blob_name(name)

@@ -25,14 +25,14 @@ from livehist.storage.blobs.replica import RemoteBlobStore, Replica, count_local
 from livehist.storage.blobs.replica_reads import read_from_any_replica
 from livehist.storage.interface import BlobStore
 from livehist.storage.metadata.fenced import FencedStore
-from livehist.tasks import get_time, map_bounded
+from livehist.tasks import get_time, map_bounded, run_all
 from livehist.transport.interface import Network, Reply, Request
 
 MAX_LARGE_WRITES_PER_PEER = 3  # More would only fill the link's queue, in which commits and views also wait.
 MAX_UNCONTENDED_WRITES = 2  # Of large blobs.
 REPAIR_DELAY_SECONDS = 15.0  # For a temporary blob that only a majority has.
 INHERITED_REPAIR_DELAY_SECONDS = 5.0
-MAX_SMALL_WRITES = 64  # Each needs a connection to every other master.
+MAX_SMALL_WRITES = 64
 MAX_WRITES_PER_OWNER = 16
 MAX_READS_PER_OWNER = 8
 REQUEST_TYPES = (WriteBlob, ReadBlob, DeleteBlobs, ListBlobs, CountBlobs)
@@ -44,8 +44,13 @@ async def handle_blob_request(local: BlobStore, request: Request) -> Reply:
         raise AuthenticationError(f"only nodes may send {type(request.message).__name__}")
     try:
         match request.message:
-            case WriteBlob(name):
-                await write_to_store(local, name, [request.payload])
+            case WriteBlob(name, further_sizes):
+                payload = memoryview(request.payload)
+                offsets = itertools.accumulate([0, len(payload) - sum(further_sizes.values()), *further_sizes.values()])
+                await run_all(
+                    write_to_store(local, item, [payload[start:stop]])
+                    for item, (start, stop) in zip([name, *further_sizes], itertools.pairwise(offsets), strict=True)
+                )
                 return Reply()
             case ReadBlob(name):
                 return Reply(payload=[await local.read(name)])
