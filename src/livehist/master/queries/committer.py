@@ -16,7 +16,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
 from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, SiteBatch
-from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.commit_queue import CommitQueues
 from livehist.master.queries.status import replaces_request
 from livehist.master.queries.stored_query import StatusChange, StoredQuery
 from livehist.merging.handles import EncodedPartial
@@ -51,7 +51,7 @@ class Committer:
         query: StoredQuery,
         job: ClusterJob,
         machine: MasterMachine,
-        queue: CommitQueue,
+        queue: CommitQueues,
         publisher: Publisher,
         tasks: TaskSet,
         check_disk_share: Callable[[str, int], None],
@@ -109,7 +109,7 @@ class Committer:
 
     def needs_batches(self, now: float) -> bool:
         """Return whether a further batch would give a client a view sooner."""
-        return now < self.query.watched_until and not (self.is_deferred or self._queue.is_waiting(self._wakeup))
+        return now < self.query.watched_until and not (self.is_deferred or self._queue.large.is_waiting(self._wakeup))
 
     def resume_commits(self) -> None:
         self.is_deferred = False
@@ -264,8 +264,9 @@ class Committer:
             # A query can only become incomplete once its batches are saved, however long its `view_interval` is.
             is_blocked = get_time() >= self._committed_at + BLOCKED_CHECK_SECONDS and self.job.has_all_readable_batches
             if delay is not None and (delay <= 0.001 or is_blocked):
-                is_exempt = self.backlog_bytes <= SMALL_BLOB_BYTES or not self.query.state.coverage
-                if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at):
+                is_large = self.backlog_bytes > SMALL_BLOB_BYTES
+                is_exempt = not (self.query.state.blobs or (is_large and self.query.state.coverage))
+                if is_exempt or self._queue.try_acquire(self._wakeup, self._next_commit_at, is_large):
                     return
                 delay = None
             await self._wait_for_wakeup(delay)

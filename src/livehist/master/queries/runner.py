@@ -17,7 +17,7 @@ from livehist.master.derived.publisher import Publisher
 from livehist.master.machine import EndQuery, MasterMachine
 from livehist.master.queries.admission import MIN_RESULT_BYTES, QueryAdmission
 from livehist.master.queries.code_versions import adopt_code
-from livehist.master.queries.commit_queue import CommitQueue
+from livehist.master.queries.commit_queue import CommitQueues
 from livehist.master.queries.committer import LOAD_RETRY_SECONDS, Committer
 from livehist.master.queries.status import can_change
 from livehist.master.queries.stored_query import StoredQuery
@@ -86,7 +86,7 @@ class QueryRunner:
         self._tasks = tasks
         self._on_change = on_change
         self._send_artifacts = send_artifacts
-        self._commit_queue = CommitQueue()
+        self._commit_queue = CommitQueues()
         self._finished = _LoadedResults(int(memory_limit_bytes * FINISHED_MEMORY_FRACTION))
         self._plan_lock = asyncio.Lock()
         self._reuse = ResultReuse(table, friend_copier, self.retain_result)

@@ -11,7 +11,7 @@ from livehist.storage.blobs.names import SMALL_BLOB_BYTES
 from livehist.storage.blobs.replica import Replica
 from livehist.tasks import get_time
 
-_MAX_SMALL_BACKGROUND_WRITES = 64
+_MAX_SMALL_BACKGROUND_WRITES = 192
 _MIN_LAST_COPY_TIMEOUT_SECONDS = 0.3
 _MIN_HEDGE_DELAY_SECONDS = 1.0
 _HEDGE_BYTES_PER_SECOND = 25e6
