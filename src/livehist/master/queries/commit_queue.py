@@ -49,7 +49,7 @@ class CommitQueues:
     """Small commits do not wait for large ones."""
 
     def __init__(self) -> None:
-        self.small, self.large = CommitQueue(MAX_RUNNING_SMALL_COMMITS), CommitQueue()
+        self.small, self.large = CommitQueue(MAX_RUNNING_SMALL_COMMITS), CommitQueue(MAX_RUNNING_COMMITS)
 
     def try_acquire(self, wakeup: asyncio.Event, due_at: float, is_large: bool) -> bool:
         (self.small if is_large else self.large).release(wakeup)  # Its batches may have grown while it waited.

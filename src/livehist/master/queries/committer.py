@@ -14,6 +14,7 @@ from livehist.control.job_errors import describe_job_error
 from livehist.errors import DiskFullError, OutputError, ProtocolError, UnavailableError
 from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
+from livehist.master.epochs import MAX_SHORT_JOB_CHUNKS
 from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
 from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, SiteBatch
 from livehist.master.queries.commit_queue import CommitQueues
@@ -34,6 +35,7 @@ LOAD_RETRY_SECONDS = 0.5
 MAX_COMMITS_PER_SECOND = 30  # Of live views, shared by all jobs.
 MAX_COMMIT_SPACING_SECONDS = 3.3  # However many jobs there are.
 MAX_VIEW_GAP_SECONDS = 5.0
+SHORT_JOB_VIEW_DELAY_SECONDS = 0.15  # Its first view would otherwise often delay its final commit by a round trip.
 BLOCKED_CHECK_SECONDS = 2.0
 MAX_STOP_SECONDS = 4.0  # For the flush of small outputs.
 STOP_TRANSFER_COUNT = 3  # Large outputs may follow an earlier batch, and then travel to a sub-master and to the leader.
@@ -87,6 +89,8 @@ class Committer:
         """Queue a batch that the state machine has accepted."""
         if not self._builder.batches and self._next_commit_at == -math.inf:
             self.query.record_event("first batch received")
+            if self.query.is_replicated and len(self.job.ledger.owned) <= MAX_SHORT_JOB_CHUNKS:
+                self._next_commit_at = get_time() + SHORT_JOB_VIEW_DELAY_SECONDS
         if self._has_all_batches():
             self.query.record_event("last batch received")
             for text in self._machine.flush_schedules[self.job.spec.id].statistics.format_events():

@@ -154,6 +154,11 @@ class StoredQuery:
         )
 
     @property
+    def is_replicated(self) -> bool:
+        """Whether its commits wait for other masters."""
+        return len(self._blobs.replicas) > 1
+
+    @property
     def user(self) -> str:
         return self.state.info.user
 
@@ -357,7 +362,7 @@ class StoredQuery:
         """Such a total needs no file, call or round trip of its own, only a part of a shared transaction."""
         max_bytes = MAX_INLINE_TOTAL_BYTES
         if status is Status.COMPLETE:  # It still becomes a blob, so a sole master would save no time.
-            max_bytes *= FINAL_INLINE_FACTOR * (len(self._blobs.replicas) > 1)
+            max_bytes *= FINAL_INLINE_FACTOR * self.is_replicated
         is_whole = draft.is_checkpoint and draft.content.parts.count == 1 and draft.total.byte_count <= SMALL_BLOB_BYTES
         return is_whole and draft.content.estimate_bytes() <= max_bytes
 
