@@ -12,6 +12,7 @@ from livehist.scheduling import constants
 SAMPLE_COUNT = 7
 MIN_SLOWDOWN = constants.SLOWDOWN_FACTOR / 2  # A smaller difference is noise.
 EXPIRY_SECONDS = 60.0
+EXPIRY_SECONDS_PER_SLOWDOWN = 5.0  # A moderate one may only come from a burst of transfers, and costs little to retry.
 
 
 class Slowdowns:
@@ -32,7 +33,7 @@ class Slowdowns:
             self._samples[worker] = deque([1.0] * SAMPLE_COUNT, SAMPLE_COUNT)
         self._samples[worker].append(slowdown)
         if (median := statistics.median_low(self._samples[worker])) > MIN_SLOWDOWN:
-            self._medians[worker] = median, now + EXPIRY_SECONDS
+            self._medians[worker] = median, now + min(EXPIRY_SECONDS, EXPIRY_SECONDS_PER_SLOWDOWN * median)
 
     def update_values(self, cpu_slowdowns: Mapping[str, float], now: float) -> None:
         """`cpu_slowdowns` are those of the workers' daemons. A starved worker may end too few runs to give samples."""
