@@ -86,6 +86,7 @@ class MasterMachine(Parent[ClusterJob]):
         self.expects_workers: Callable[[], bool] = bool  # Whether a batch system is asked for them.
         self.flush_schedules: dict[str, FlushSchedule] = {}  # By job ID.
         self._topology = Topology(self.children)
+        self._planned_topology_version = self._topology.version
         self._member_changes: list[MemberChange] = []
         self._term = term
         self._sites_without_report = set(site_names)  # Emptied after `ADOPTION_SECONDS`.
@@ -198,6 +199,10 @@ class MasterMachine(Parent[ClusterJob]):
         if now >= self._started_at + ADOPTION_SECONDS:
             self._sites_without_report.clear()
         self._start_due_jobs(now)
+        if self._planned_topology_version != self._topology.version:
+            self._planned_topology_version = self._topology.version
+            for job in self.jobs.values():
+                self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS, is_optional=True)
         self._priorities.update_priorities((job for job in self.jobs.values() if job.has_plan), now)
         self._grants.update_shares(self.children, self.jobs.values(), now)
         for job in self._planner.iter_due_jobs(now) if not self._sites_without_report else ():
@@ -320,6 +325,8 @@ class MasterMachine(Parent[ClusterJob]):
         if job_report.has_log_error and (holder := job.ledger.holders.get(site.name)):
             job.availability.clear_exclusions(holder.claimed | holder.yielded, now)  # Another site must redo them.
         if (backlog := job_report.backlog) is not None:
+            if backlog.overdue or backlog.slow_roots or backlog.startup_error or job_report.has_log_error:
+                self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS, is_optional=True)
             job.availability.set_slow_roots(site.name, backlog.slow_roots)
             if backlog.startup_error:
                 job.availability.set_startable(site.name, False)

@@ -25,6 +25,7 @@ MAX_CHUNK_COST = 40  # Sums over more chunks are sampled.
 BACKLOGS_PER_COST = 25
 MAX_SAMPLED_BACKLOGS = 40  # Per child.
 CHILDREN_PER_INTERVAL = 25
+MAX_JOB_FACTOR = 5.0  # Of the interval between a job's plans.
 CONCENTRATED_DELAY_SECONDS = 15.0
 TURN_PLAN_SECONDS = 4.0
 MAX_URGENCY_FACTOR = 30.0  # Between the waits of any two due jobs.
@@ -138,8 +139,10 @@ class Planner(Generic[J]):
         finish_times = [item.finish_seconds for item in candidates if item.planned or item.started]
         self._requested_jobs.discard(job)
         (self._waiting_jobs.discard if finish_times else self._waiting_jobs.add)(job)
+        # A report or a change of members that needs a plan requests one, so periodic plans can be rare among many jobs.
+        job_factor = min(len(self._due_times) / constants.SATURATED_JOB_COUNT, MAX_JOB_FACTOR) if finish_times else 1.0
         self._due_times[job] = now + min(
-            constants.MAX_PLAN_INTERVAL_SECONDS * max(1.0, len(candidates) / CHILDREN_PER_INTERVAL),
+            constants.MAX_PLAN_INTERVAL_SECONDS * max(1.0, job_factor, len(candidates) / CHILDREN_PER_INTERVAL),
             max(finish_times, default=math.inf) / constants.PLANS_PER_FINISH_TIME,
             constants.WORKER_MOVE_SECONDS if placement.waiting and job.is_short else math.inf,
         )
