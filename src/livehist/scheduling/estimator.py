@@ -136,11 +136,18 @@ class Estimator:
         slowdown = min(samples) / self.estimate.seconds_per_weight
         return slowdown if slowdown > MIN_SLOWDOWN else 1.0
 
-    def compare_last_sample(self, child: str) -> float | None:
-        """Return the last sample of `child` as a multiple of the estimate, unless the job has too few samples."""
-        if len(self._samples) < MIN_COMPARED_SAMPLES:
+    def compute_slowdown(self, events: JobEvents, cpu_slowdown: float) -> float | None:
+        """Return the time of `events` as a multiple of the estimate, unless the job has too few samples.
+
+        Waiting for a core counts only up to the daemon's `cpu_slowdown`. The rest is the daemon's own work.
+        """
+        if not events.weight or len(self._samples) < MIN_COMPARED_SAMPLES:
             return None
-        return self._samples_by_child[child][1] / self.estimate.seconds_per_weight
+        seconds = events.service_seconds
+        elapsed_seconds = min(seconds + events.waiting_seconds.get(WaitReason.CONTENTION, 0.0), seconds * cpu_slowdown)
+        return (
+            max(seconds, elapsed_seconds / 2) / (events.weight + events.extra_weight) / self.estimate.seconds_per_weight
+        )
 
     def estimate_rate(self, child: str) -> float:
         """Return the slot seconds per weight at `child`."""

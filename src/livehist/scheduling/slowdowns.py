@@ -4,47 +4,54 @@ A short job ends before it could measure that itself, and a slow worker would de
 """
 
 import statistics
-from collections import deque
 from collections.abc import Mapping
 
 from livehist.scheduling import constants
 
-SAMPLE_COUNT = 7
+FILE_COUNT = 7
+MIN_SLOW_FILE_COUNT = 6
 MIN_SLOWDOWN = constants.SLOWDOWN_FACTOR / 2  # A smaller difference is noise.
 EXPIRY_SECONDS = 60.0
 EXPIRY_SECONDS_PER_SLOWDOWN = 5.0  # A moderate one may only come from a burst of transfers, and costs little to retry.
 
 
 class Slowdowns:
-    """`by_worker` has the median of a worker's last samples, if that exceeded `MIN_SLOWDOWN` at the last update.
+    """`by_worker` has the slowdown that nearly all of a worker's last files have shown, if it exceeds `MIN_SLOWDOWN`.
 
+    A file counts once, since a costly one gives a slow sample for each of its subchunks, in each job.
     A slow worker may get no chunk that could show its recovery. Its value therefore expires, and its next sample alone
     decides whether the earlier ones still count.
     """
 
     def __init__(self) -> None:
         self.by_worker: dict[str, float] = {}
-        self._samples: dict[str, deque[float]] = {}
-        self._medians: dict[str, tuple[float, float]] = {}  # Each with the time of its expiry.
+        self._samples: dict[str, dict[str, float]] = {}  # By worker and file name, the oldest first.
+        self._measured: dict[str, tuple[float, float]] = {}  # Each slowdown with the time of its expiry.
 
-    def record_sample(self, worker: str, slowdown: float, now: float) -> None:
-        has_expired = worker in self._medians and now >= self._medians.pop(worker)[1]
+    def record_sample(self, worker: str, file_name: str, slowdown: float, now: float) -> None:
+        has_expired = worker in self._measured and now >= self._measured.pop(worker)[1]
         if worker not in self._samples or (has_expired and slowdown <= MIN_SLOWDOWN):
-            self._samples[worker] = deque([1.0] * SAMPLE_COUNT, SAMPLE_COUNT)
-        self._samples[worker].append(slowdown)
-        if (median := statistics.median_low(self._samples[worker])) > MIN_SLOWDOWN:
-            self._medians[worker] = median, now + min(EXPIRY_SECONDS, EXPIRY_SECONDS_PER_SLOWDOWN * median)
+            self._samples[worker] = {}
+        (samples := self._samples[worker]).pop(file_name, None)
+        samples[file_name] = slowdown
+        if len(samples) > FILE_COUNT:
+            del samples[next(iter(samples))]
+        if (
+            len(samples) >= MIN_SLOW_FILE_COUNT
+            and (value := sorted(samples.values())[-MIN_SLOW_FILE_COUNT]) > MIN_SLOWDOWN
+        ):
+            self._measured[worker] = value, now + min(EXPIRY_SECONDS, EXPIRY_SECONDS_PER_SLOWDOWN * value)
 
     def update_values(self, cpu_slowdowns: Mapping[str, float], now: float) -> None:
         """`cpu_slowdowns` are those of the workers' daemons. A starved worker may end too few runs to give samples."""
         self.by_worker.clear()
-        self.by_worker.update((name, value) for name, (value, deadline) in self._medians.items() if now < deadline)
+        self.by_worker.update((name, value) for name, (value, deadline) in self._measured.items() if now < deadline)
         median = statistics.median_low(cpu_slowdowns.values() or [1.0])
         limit = max(constants.SLOWDOWN_FACTOR * median, constants.STARVED_SLOWDOWN)
         self.by_worker.update((name, value) for name, value in cpu_slowdowns.items() if value > limit)
 
     def remove_worker(self, worker: str) -> None:
-        for values in (self.by_worker, self._samples, self._medians):
+        for values in (self.by_worker, self._samples, self._measured):
             values.pop(worker, None)
 
     def is_slow(self, worker: str) -> bool:

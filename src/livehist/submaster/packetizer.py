@@ -155,8 +155,8 @@ class Packetizer(OutputCollector):
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
             job.factor_deadline = now + constants.PACKET_SECONDS
         job.estimator.add_sample(worker.name, worker.slot_count, events, self.read_seconds_per_byte)
-        if events.weight and (slowdown := job.estimator.compare_last_sample(worker.name)) is not None:
-            self.slowdowns.record_sample(worker.name, slowdown, now)
+        if (slowdown := job.estimator.compute_slowdown(events, worker.report.cpu_slowdown)) is not None:
+            self.slowdowns.record_sample(worker.name, events.slowest_file[1], slowdown, now)
         if job.apply_cost_factors(worker.name, events.cost_factors):
             self._planner.request_plan(job, now)
         if events.startup_error:
@@ -214,8 +214,11 @@ class Packetizer(OutputCollector):
         if not backlog.overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
         # A duplicate may win before such a run gives a sample. A long job's run may only have been suspended.
-        if backlog.overdue and job.is_short and backlog.overdue - previous.overdue - job.non_local - job.unplaced:
-            self.slowdowns.record_sample(child.name, constants.STARVED_SLOWDOWN, now)
+        late = (
+            backlog.overdue and (backlog.overdue & job.ledger.owned) - previous.overdue - job.non_local - job.unplaced
+        )
+        if late and job.is_short:
+            self.slowdowns.record_sample(child.name, job.chunks[late.min()].file.name, constants.STARVED_SLOWDOWN, now)
 
     def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
         self.locality.remove_worker(child)

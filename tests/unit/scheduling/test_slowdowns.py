@@ -1,20 +1,28 @@
+import itertools
+
 from livehist.scheduling.slowdowns import EXPIRY_SECONDS, Slowdowns
 
+FILE_NAMES = map(str, itertools.count())
 
-def record_samples(slowdowns, samples, now=0.0):
+
+def record_samples(slowdowns, samples, now=0.0, file_name=None):
     for sample in samples:
-        slowdowns.record_sample("a", sample, now)
+        slowdowns.record_sample("a", file_name or next(FILE_NAMES), sample, now)
     slowdowns.update_values({}, now)
     return slowdowns.by_worker
 
 
-def test_a_few_costly_chunks_do_not_make_a_worker_slow():
-    assert record_samples(Slowdowns(), [30.0, 1.0, 30.0, 1.2, 30.0]) == {}
+def test_costly_files_do_not_make_a_worker_slow():
+    assert record_samples(Slowdowns(), [30.0, 30.0, 1.0, 30.0, 1.2, 30.0, 30.0]) == {}
 
 
-def test_worker_is_slow_until_most_of_its_samples_are_fast():
+def test_subchunks_of_one_costly_file_do_not_make_a_worker_slow():
+    assert record_samples(Slowdowns(), [30.0] * 32, file_name="costly") == {}
+
+
+def test_worker_is_slow_until_two_of_its_files_are_fast():
     slowdowns = Slowdowns()
-    assert record_samples(slowdowns, [5.0] * 7 + [1.0] * 3) == {"a": 5.0}
+    assert record_samples(slowdowns, [5.0] * 7 + [1.0]) == {"a": 5.0}
     assert record_samples(slowdowns, [1.0]) == {}
 
 
