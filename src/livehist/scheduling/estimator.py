@@ -14,6 +14,7 @@ from livehist.scheduling.slowdowns import MIN_SLOWDOWN
 from livehist.scheduling.transfer_cost import MIN_TIMED_BYTES, compute_transfer_cost
 
 MIN_COMPARED_SAMPLES = 5  # The median of fewer says little about a single child.
+MIN_COMPARED_SECONDS = 0.1
 DEFAULT_ESTIMATE = Estimate(constants.DEFAULT_SECONDS_PER_WEIGHT, constants.DEFAULT_SECONDS_PER_WEIGHT)
 
 
@@ -136,18 +137,20 @@ class Estimator:
         slowdown = min(samples) / self.estimate.seconds_per_weight
         return slowdown if slowdown > MIN_SLOWDOWN else 1.0
 
-    def compute_slowdown(self, events: JobEvents, cpu_slowdown: float) -> float | None:
-        """Return the time of `events` as a multiple of the estimate, unless the job has too few samples.
+    def compute_slowdown(self, child: str, events: JobEvents, cpu_slowdown: float) -> float | None:
+        """Return the time of `events` as a multiple of the estimate, or None if that says little about `child`.
 
+        Call this before `add_sample`. A first run, and a very short one, consist mostly of fixed costs.
         Waiting for a core counts only up to the daemon's `cpu_slowdown`. The rest is the daemon's own work.
         """
         if not events.weight or len(self._samples) < MIN_COMPARED_SAMPLES:
             return None
         seconds = events.service_seconds
         elapsed_seconds = min(seconds + events.waiting_seconds.get(WaitReason.CONTENTION, 0.0), seconds * cpu_slowdown)
-        return (
-            max(seconds, elapsed_seconds / 2) / (events.weight + events.extra_weight) / self.estimate.seconds_per_weight
-        )
+        seconds, weight = max(seconds, elapsed_seconds / 2), events.weight + events.extra_weight
+        slowdown = seconds / (weight * self.estimate.seconds_per_weight)
+        is_noisy = child not in self._samples_by_child or seconds < MIN_COMPARED_SECONDS
+        return None if is_noisy and slowdown > MIN_SLOWDOWN else slowdown
 
     def estimate_rate(self, child: str) -> float:
         """Return the slot seconds per weight at `child`."""

@@ -42,6 +42,11 @@ class Slowdowns:
         ):
             self._measured[worker] = value, now + min(EXPIRY_SECONDS, EXPIRY_SECONDS_PER_SLOWDOWN * value)
 
+    def record_overdue_run(self, worker: str, file_name: str, now: float) -> None:
+        """A duplicate may end it before it gives a sample. It only confirms a slow one, as any busy worker has some."""
+        if (last := next(reversed(self._samples.get(worker, {}).values()), 1.0)) > constants.SLOWDOWN_FACTOR:
+            self.record_sample(worker, file_name, last, now)
+
     def update_values(self, cpu_slowdowns: Mapping[str, float], now: float) -> None:
         """`cpu_slowdowns` are those of the workers' daemons. A starved worker may end too few runs to give samples."""
         self.by_worker.clear()

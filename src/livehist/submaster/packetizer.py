@@ -154,9 +154,9 @@ class Packetizer(OutputCollector):
             expected_seconds = events.weight * job.estimator.prior.seconds_per_weight
             job.priority_factor = max(1.0, events.service_seconds / expected_seconds) ** -3
             job.factor_deadline = now + constants.PACKET_SECONDS
-        job.estimator.add_sample(worker.name, worker.slot_count, events, self.read_seconds_per_byte)
-        if (slowdown := job.estimator.compute_slowdown(events, worker.report.cpu_slowdown)) is not None:
+        if (slowdown := job.estimator.compute_slowdown(worker.name, events, worker.report.cpu_slowdown)) is not None:
             self.slowdowns.record_sample(worker.name, events.slowest_file[1], slowdown, now)
+        job.estimator.add_sample(worker.name, worker.slot_count, events, self.read_seconds_per_byte)
         if job.apply_cost_factors(worker.name, events.cost_factors):
             self._planner.request_plan(job, now)
         if events.startup_error:
@@ -213,12 +213,12 @@ class Packetizer(OutputCollector):
             self._planner.request_plan(job, now)
         if not backlog.overdue.issubset(job.overdue):
             self._planner.request_plan(job, now + constants.MAX_PLAN_INTERVAL_SECONDS)
-        # A duplicate may win before such a run gives a sample. A long job's run may only have been suspended.
+        # A long job's run may only have been suspended.
         late = (
             backlog.overdue and (backlog.overdue & job.ledger.owned) - previous.overdue - job.non_local - job.unplaced
         )
         if late and job.is_short:
-            self.slowdowns.record_sample(child.name, job.chunks[late.min()].file.name, constants.STARVED_SLOWDOWN, now)
+            self.slowdowns.record_overdue_run(child.name, job.chunks[late.min()].file.name, now)
 
     def _change_member(self, child: Child, previous: Member | None, current: Member | None) -> None:
         self.locality.remove_worker(child)
