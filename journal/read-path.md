@@ -167,6 +167,9 @@ To keep the disk busy during a cached file, an executor would have to hold 190 M
 The readers gain too (1.5 to 1.2), and the scan goes from 985 and 1,050 MB/s to 1,259 and 1,331, so the share hardly moves. **It misses 5% on such files.** A file costs the daemon 0.9 ms: two calls of a reader
 and three messages of the executor, of which waiting for and parsing frames is a third. Only a channel from the executor to the reader would remove that, for 6% of the CPU time of a query that computes nothing.
 
+Copying XRootD's bytes into a mapping that the reader keeps, instead of `pwrite`, lowered its cost from 1.03 and 1.06 ms per MB to 0.85 and 0.92 with one slot, and from 1.30 to 1.24 with three, where every reader maps
+every buffer. The scan's rate did not change, and no target would be met. It was not committed.
+
 ## Local Parquet again
 
 In `perf`, an executor spends as long as the peer in zstd and in pyarrow's levels. With one row group, the difference is the kernel's zeroing of a new executor's pages (18% of its time, against 2% in the warm peer) and

@@ -34,6 +34,16 @@ Any other outcome leads to the old check, which opens the file and names the fau
 A root is slow for 60 s after a read has taken 0.5 s more than its bytes at 50 MB/s. Chunks of up to 8 MiB from it are then cached at their first read, whatever the size of their job.
 That spares at most the second of two transfers, and was tested only as a unit.
 
+## Referrals
+
+With the changes above and the scheduler's stable readers, traffic on 60 workers no longer collapsed behind a holder with 15% of a core: all 267 queries completed, against 169 of 270. These changes were not measured separately there.
+Queries that arrived while the caches were cold still took 30 to 58 s. In their first 60 s, each of the holder's chunks ran on 1.85 workers, weighted by its events.
+
+The holder now remembers who received each block range, and answers a caller that finds it slow with that worker's address. The holder has then opened the file and the caller verifies the checksums, so no check is lost.
+A referral can overtake the first transfer; the caller then returns to the holder.
+
+One machine did not reproduce that holder. With its disk throttled to 8 MB/s and four busy loops on its core, it sent 132 MB without referrals and 110 MB with them (one run each), but its own executors' reads dominated the times.
+
 ## Bytes through reader processes
 
 [The earlier design](read-path.md#other-nodes) kept these bytes in the daemon, since a reader process would need the node's key.
