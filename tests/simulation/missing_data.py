@@ -72,13 +72,12 @@ def check_full_disk(world, job_id, started_at, timeout):
 
 
 def is_unstartable(world, history, state):
-    """Return whether the query was right to fail because no worker could start its code."""
+    """Return whether the query was right to fail because no worker could start its code or store its files."""
     query, workers = history.query, world.list_hosts("worker")
     timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
     if "cannot store a derived file" in state.info.error and world.kernel.now >= history.started_at + timeout:
-        return all(
-            world.has_condition("full disk", host) or was_detached(world, host, history.started_at) for host in workers
-        )
+        others = [host for host in workers if not world.has_condition("full disk", host)]
+        return others != workers and all(was_detached(world, host, history.started_at) for host in others)
     return (
         "cannot start an executor" in state.info.error
         and world.kernel.now >= history.started_at + timeout

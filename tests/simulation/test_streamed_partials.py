@@ -154,7 +154,8 @@ def test_faults_in_mid_stream_leave_totals_exact(monkeypatch, has_short_timeout)
 
 
 def test_commit_before_the_fsync_of_every_part_is_detected(monkeypatch):
-    """The planted bug has an effect in about 3% of the seeds."""
+    """The planted bug has an effect in about 3% of the seeds, so possibly in none of `SEEDS`."""
     stream_outputs(monkeypatch)
     with acknowledge_batch_before_fsync():
-        assert any(run_seed(seed).rule == "P2" for seed in range(300))
+        detecting_seed = next(seed for seed in range(300) if run_seed(seed).rule == "P2")
+    assert not run_seed(detecting_seed).error
