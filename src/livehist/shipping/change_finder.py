@@ -9,7 +9,7 @@ import itertools
 import os
 import re
 import sys
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -48,7 +48,6 @@ from livehist.shipping.reference_import import (
     ClientValues,
     Comparison,
     compare_with_import,
-    compute_function_key,
     is_being_imported,
     list_client_directories,
 )
@@ -177,13 +176,11 @@ class _ModuleUse:
         return find_iterated_sets(self.parts, self._users)
 
     def list_candidates(
-        self, variables: Iterable[Variable], get_digest: Callable[[Variable, Any], bytes]
+        self, variables: Iterable[Variable], digests: Mapping[Variable, bytes]
     ) -> list[ImportCandidate]:
         """Describe those of `variables` that the analysis can reach."""
         return [
-            ImportCandidate(
-                key, self.values[key], get_digest(key, self.values[key]), is_named, key.global_name in self.quoted_names
-            )
+            ImportCandidate(key, self.values[key], digests[key], is_named, key.global_name in self.quoted_names)
             for key in variables
             if (is_named := key in self.used_values) or self._has_reflection
         ]
@@ -205,7 +202,7 @@ class ChangeFinder:
         self._secrets = [*list_secrets(withheld_names), *_list_secret_arguments()]
         self._digests: dict[object, tuple[bytes, Any]] = {}  # Holding each value keeps its ID unique.
 
-    def _compute_digest(self, directories: frozenset[str], variable: Variable, value: Any) -> bytes:
+    def _compute_digest(self, variable: Variable, value: Any, directories: frozenset[str]) -> bytes:
         """Several modules may have imported `value`, and a submission may call `find_changes` several times."""
         if (key := (id(value), variable.is_defined_as(value), directories)) not in self._digests:
             self._digests[key] = variable.compute_digest(value, directories), value
@@ -215,23 +212,19 @@ class ChangeFinder:
         use, directories = _ModuleUse(pickler, self._texts, files.collector), list_client_directories(files)
         if not use.module_names:
             return ModuleChanges({}, {}, [], [], {})
-        get_digest = functools.partial(self._compute_digest, directories)
-        keys = {
-            key: compute_function_key(key, item, directories) or get_digest(key, item)
-            for key, item in use.values.items()
-        }
+        digests = {key: self._compute_digest(key, item, directories) for key, item in use.values.items()}
 
         def prepare_descriptions() -> None:
             """This process would otherwise be idle during the import in its child."""
             _, package_names = use.iterated_sets, list_package_names(use.module_names)
-            for candidate in use.list_candidates(use.values, get_digest):
+            for candidate in use.list_candidates(use.values, digests):
                 describe_candidate(candidate, directories, package_names)
 
         comparison = compare_with_import(
             files,
             use.module_names,
             pickler.module_names,
-            ClientValues(use.values, keys, prepare_descriptions),
+            ClientValues(use.values, digests, prepare_descriptions),
             self._withheld_names,
             self._overrides,
         )
@@ -249,7 +242,7 @@ class ChangeFinder:
         _add_unordered_sets(changes, {key: use.values[key] for key in unordered}, differences)
         _add_aliases(changes, use, AliasFinder(pickler.objects.values(), use.module_names))
         candidates = use.list_candidates(
-            (key for key in comparison.equal_variables if key not in changes.values), get_digest
+            (key for key in comparison.equal_variables if key not in changes.values), digests
         )
         expected_import, absolute_paths = build_expected_import(comparison, candidates, directories)
         holders = [item.variable for item in candidates if item.variable in use.iterated_sets]

@@ -15,10 +15,9 @@ import tempfile
 import threading
 import traceback
 from collections import ChainMap
-from collections.abc import Callable, Collection, Hashable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path, PosixPath
-from types import FunctionType
 from typing import Any, NamedTuple
 
 from cachetools import LRUCache, cached
@@ -32,7 +31,7 @@ from livehist.shipping.module_variables import Variable, iter_variables
 from livehist.shipping.query_environment import Variables
 from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
 from livehist.shipping.temporary_files import compute_file_digests, list_matching_paths
-from livehist.shipping.value_digests import compute_digest, list_members
+from livehist.shipping.value_digests import compute_digest
 
 IMPORT_TIMEOUT_SECONDS = 600
 _ACCOUNT_VARIABLES = frozenset({"HOME", "PATH", "TMPDIR"})  # A worker has its own.
@@ -63,15 +62,15 @@ class Comparison(NamedTuple):
 
 
 class ClientValues(NamedTuple):
-    """The variables, the `compute_function_key` or digest of each, and what to call while a child is importing."""
+    """The variables to compare, their digests, and a function to call while a child is importing."""
 
     values: Mapping[Variable, Any]
-    keys: Mapping[Variable, Hashable]
+    digests: Mapping[Variable, bytes]
     while_waiting: Callable[[], None]
 
 
 class _Request(NamedTuple):
-    """`module_names` are in the order of the client's imports. `keys` ignore `directories`.
+    """`module_names` are in the order of the client's imports. `digests` ignore `directories`.
 
     `overrides` are environment variables to set or remove. If there are `constants`, no other literals are assigned.
     """
@@ -81,8 +80,8 @@ class _Request(NamedTuple):
     required_names: frozenset[str]
     withheld_names: frozenset[str]
     directories: frozenset[str]
-    keys: tuple[tuple[Variable, Hashable], ...]
-    sentinel_names: tuple[tuple[str, ...], ...]  # For each item of `keys`.
+    digests: tuple[tuple[Variable, bytes], ...]
+    sentinel_names: tuple[tuple[str, ...], ...]  # For each item of `digests`.
     overrides: tuple[tuple[str, str | None], ...] = ()
     constants: frozenset[Variable] | None = None
 
@@ -94,14 +93,6 @@ class _Unknown:
 class _Failure(NamedTuple):
     traceback: str
     package: str  # Of the function that raised.
-
-
-def compute_function_key(variable: Variable, value: Any, directories: Collection[str]) -> tuple[Any, ...] | None:
-    """Return what the digest of a function without a closure depends on. Comparing code is faster than hashing it."""
-    if type(value) is not FunctionType or value.__closure__:
-        return None
-    members = None if variable.is_defined_as(value) else compute_digest(list_members(value), directories)
-    return members, value.__module__, value.__code__
 
 
 def _evaluate_cached_properties(value: Any, client_value: Any) -> None:
@@ -138,8 +129,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
     sys.path.insert(0, directory)
     sys.dont_write_bytecode = True
     del sys.argv[1:]
-    keys, comparison = dict(request.keys), Comparison([], [], [], set(), [], set(), {}, [])
-    sentinel_names, sentinels = dict(zip(keys, request.sentinel_names, strict=True)), dict[int, Variable]()
+    digests, comparison = dict(request.digests), Comparison([], [], [], set(), [], set(), {}, [])
+    sentinel_names, sentinels = dict(zip(digests, request.sentinel_names, strict=True)), dict[int, Variable]()
     temporary_patterns = _record_temporary_names()
 
     def is_library_global(value: Any) -> bool:
@@ -156,17 +147,8 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         if isinstance(value, str | Path) and "-packages/" in str(value) and directory not in str(value):
             return str(value) != str(client_values[variable])  # Digests omit the installation, which is the same here.
         _evaluate_cached_properties(value, client_values[variable])
-        return has_other_content(variable, value) or sentinel_names[variable] != list_sentinel_names(value, sentinels)
-
-    def has_other_content(variable: Variable, value: Any) -> bool:
-        directories, client_key = [directory, *request.directories], keys[variable]
-        if type(client_key) is not tuple:
-            return client_key != variable.compute_digest(value, directories)
-        if (key := compute_function_key(variable, value, directories)) is None or key[0] != client_key[0]:
-            return True
-        return key != client_key and compute_digest(value, directories) != compute_digest(
-            client_values[variable], directories
-        )
+        digest = variable.compute_digest(value, [directory, *request.directories])
+        return digests[variable] != digest or sentinel_names[variable] != list_sentinel_names(value, sentinels)
 
     def find_temporary_paths(variable: Variable, value: Any) -> list[list[str]]:
         """Return those of the import and of the client, if only they differ. Each executor needs its own."""
@@ -194,13 +176,13 @@ def _import_modules(request: _Request, client_values: Mapping[Variable, Any], di
         comparison.environment[name] = compute_digest(os.environ[name], [directory, *request.directories])
     values_by_module = {name: dict(iter_variables(name)) for name in comparison.module_names}
     all_values = ChainMap(*values_by_module.values())
-    sentinels |= find_sentinels({variable: all_values[variable] for variable in keys if variable in all_values})
+    sentinels |= find_sentinels({variable: all_values[variable] for variable in digests if variable in all_values})
     for name, values in values_by_module.items():
         prefixes: tuple[str, ...] = ()  # The members of a definition that differs are not compared.
-        for variable in dict.fromkeys([*(variable for variable in keys if variable.module_name == name), *values]):
+        for variable in dict.fromkeys([*(variable for variable in digests if variable.module_name == name), *values]):
             if variable.path.startswith(prefixes):
                 continue
-            if variable not in keys:
+            if variable not in digests:
                 comparison.other_variables.append(variable)
             elif variable not in values or variable in comparison.constants or is_different(variable, values[variable]):
                 is_imported = variable in values and variable not in comparison.constants
@@ -234,8 +216,6 @@ def _repeat_import(request: _Request, client: ClientValues, directory: str) -> C
                 function = functools.partial(_import_or_fail, request, client.values, directory)
                 return call_in_child(function, directory, IMPORT_TIMEOUT_SECONDS, client.while_waiting)
             _unforkable_imports.add(request.module_names)
-        keys = tuple((key, key.compute_digest(value, request.directories)) for key, value in client.values.items())
-        request = request._replace(keys=keys)  # Code has no pickle.
         plain_types = (*SCALAR_TYPES, PosixPath)
         values = {key: value if type(value) in plain_types else _Unknown for key, value in client.values.items()}
         function = functools.partial(_import_or_fail, request, values, directory)
@@ -313,7 +293,7 @@ def compare_with_import(
         frozenset(required_names).intersection(module_names),
         frozenset(withheld_names),
         directories,
-        tuple((variable, client.keys[variable]) for variable in client.values),
+        tuple((variable, client.digests[variable]) for variable in client.values),
         tuple(list_sentinel_names(value, sentinels) for value in client.values.values()),
     )
     comparison = _run_comparison(request, files, client)
