@@ -28,7 +28,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Lead | Evidence |
 | --- | --- |
-| A module that opens an unshipped file beside itself during its import gets `FileNotFoundError` without the remedy. | The same model |
 | `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | Busy workers' spare executors may have raised the kernel's share from 17 to 28%. | One overloaded run on 480 workers, without a profile |
