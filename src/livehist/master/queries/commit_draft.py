@@ -8,6 +8,8 @@ from typing import NamedTuple
 from livehist.master.queries.total import Total
 from livehist.merging.handles import EncodedPartial, PartialHandle
 from livehist.merging.store import MAX_PART_BYTES, ResultStore
+from livehist.merging.transfer import Arrival
+from livehist.tasks import TaskSet
 
 MAX_BLOB_COUNT = 32  # Beside those of a checkpoint with several parts.
 CHECKPOINT_SIZE_RATIO = 2
@@ -29,11 +31,38 @@ class CommitDraft(NamedTuple):
     event_count_by_site: Counter[str]
 
 
+class EarlyDecoder:
+    """Decodes and validates the parts of a query's batches while they arrive, before any draft needs them."""
+
+    def __init__(self, results: ResultStore, query_id: str) -> None:
+        self._results = results
+        self._query_id = query_id
+        self._handles: dict[EncodedPartial, asyncio.Task[PartialHandle]] = {}
+
+    def add_arrival(self, arrival: Arrival, tasks: TaskSet) -> None:
+        def remove_if_refused(verdict: asyncio.Future[bool]) -> None:
+            if not verdict.result():
+                self._handles.pop(arrival.partial, None)
+
+        self._handles[arrival.partial] = tasks.spawn(self._open_partial(arrival.partial))
+        arrival.verdict.add_done_callback(remove_if_refused)
+
+    async def take_handle(self, partial: EncodedPartial) -> PartialHandle:
+        """Return the decoded `partial` once, since a merge may consume it, and otherwise `partial` itself."""
+        return await asyncio.shield(task) if (task := self._handles.pop(partial, None)) else partial
+
+    async def _open_partial(self, partial: EncodedPartial) -> PartialHandle:
+        with contextlib.suppress(Exception):  # The draft repeats and reports it.
+            return await self._results.open_partial(self._query_id, partial, 0)
+        return partial
+
+
 class DraftBuilder:
     """The batches of one commit. It keeps them as they arrived, so the loss of a merge process loses none."""
 
-    def __init__(self, results: ResultStore, query_id: str) -> None:
+    def __init__(self, results: ResultStore, query_id: str, decoder: EarlyDecoder | None = None) -> None:
         self.batches: list[SiteBatch] = []
+        self._decoder = decoder or EarlyDecoder(results, query_id)
         self._results = results
         self._query_id = query_id
         self._sum: tuple[PartialHandle, int] | None = None  # Of the first batches, with their number.
@@ -83,8 +112,9 @@ class DraftBuilder:
 
     async def _take_sum(self, batches: list[SiteBatch]) -> PartialHandle:
         """`_sum` is cleared first, since a failed merge may leave it half merged."""
-        early_sum, self._sum, partials = self._sum, None, [batch.partial for batch in batches]
+        early_sum, self._sum = self._sum, None
+        count = early_sum[1] if early_sum else 0
+        partials = [await self._decoder.take_handle(batch.partial) for batch in batches[count:]]
         if early_sum is None:
             return await self._results.merge(self._query_id, partials)
-        handle, count = early_sum
-        return await self._results.merge(self._query_id, [handle, *partials[count:]]) if partials[count:] else handle
+        return await self._results.merge(self._query_id, [early_sum[0], *partials]) if partials else early_sum[0]

@@ -16,7 +16,7 @@ from livehist.master.cluster_job import ClusterJob
 from livehist.master.derived.publisher import Publisher
 from livehist.master.epochs import MAX_SHORT_JOB_CHUNKS
 from livehist.master.machine import MAX_ATTACH_SECONDS, EndQuery, MasterMachine
-from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, SiteBatch
+from livehist.master.queries.commit_draft import CommitDraft, DraftBuilder, EarlyDecoder, SiteBatch
 from livehist.master.queries.commit_queue import CommitQueues
 from livehist.master.queries.status import replaces_request
 from livehist.master.queries.stored_query import StatusChange, StoredQuery
@@ -69,7 +69,8 @@ class Committer:
         self._publisher = publisher
         self._tasks = tasks
         self._check_disk_share = check_disk_share
-        self._builder = DraftBuilder(query.results, query.id)
+        self._decoder = EarlyDecoder(query.results, query.id)
+        self._builder = DraftBuilder(query.results, query.id, self._decoder)
         self._arrivals: list[Arrival] = []
         self._end_command: EndQuery | None = None
         self._end_commit: Commit | None = None
@@ -108,6 +109,7 @@ class Committer:
             self._wakeup.set()
 
         self._arrivals.append(arrival)
+        self._decoder.add_arrival(arrival, self._tasks)
         arrival.verdict.add_done_callback(remove_arrival)
         self._wakeup.set()
 
@@ -357,7 +359,7 @@ class Committer:
             if draft is not None:
                 abandon_partial(draft.total.handle)
             return
-        self._builder, self.backlog_bytes = DraftBuilder(self.query.results, self.query.id), 0
+        self._builder, self.backlog_bytes = DraftBuilder(self.query.results, self.query.id, self._decoder), 0
         await self._finish_commit(previous_coverage)
 
     async def _build_draft(self, builder: DraftBuilder, batches: list[SiteBatch], is_last: bool) -> CommitDraft:
@@ -370,7 +372,7 @@ class Committer:
             return
         spacing_seconds = min(len(self._machine.jobs) / MAX_COMMITS_PER_SECOND, MAX_COMMIT_SPACING_SECONDS)
         self._next_commit_at = started_at + max(self.job.spec.options.view_interval, spacing_seconds)
-        builder, self._builder = self._builder, DraftBuilder(self.query.results, self.query.id)
+        builder, self._builder = self._builder, DraftBuilder(self.query.results, self.query.id, self._decoder)
         try:
             with metrics.COMMIT_SECONDS.time():
                 while self.query.state.coverage is previous_coverage:
