@@ -35,6 +35,7 @@ def parse_arguments():
     parser.add_argument("--watchers", type=int, default=1, help="of each query")
     parser.add_argument("--masters", type=int, default=3)
     parser.add_argument("--master-cores", type=int, help="limit each master to these, with 4 GiB of memory each")
+    parser.add_argument("--wan-mbit-s", type=float, default=1000.0)
     parser.add_argument("--warm-up-seconds", type=float, default=15.0)
     parser.add_argument("--seconds", type=float, default=25.0)
     return parser.parse_args()
@@ -103,7 +104,7 @@ def main():
     core_count = arguments.master_cores
     node_settings = core_count and {"master": {"result_memory_bytes": core_count << 30}}  # A quarter, the default.
     with (
-        start_fleet(settings, arguments.masters, node_settings=node_settings) as fleet,
+        start_fleet(settings, arguments.masters, node_settings=node_settings, wan_mbit_s=arguments.wan_mbit_s) as fleet,
         context.Pool(process_count) as processes,
     ):
         if core_count:

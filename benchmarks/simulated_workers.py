@@ -260,11 +260,11 @@ class Fleet:
 
 
 @contextlib.contextmanager
-def start_fleet(settings, master_count, sites=SITES, node_settings=None):
+def start_fleet(settings, master_count, sites=SITES, **cluster_options):
     """Start real masters and sub-masters at `sites`, 40 ms apart, and attach simulated workers to them."""
     context = multiprocessing.get_context("spawn")
     with contextlib.ExitStack() as resources:
-        options = {"master_count": master_count, "node_settings": node_settings}
+        options = {"master_count": master_count, **cluster_options}
         cluster = resources.enter_context(livehist.LocalCluster(dict.fromkeys(sites), 0, **options))
         submasters = [load_config(node.config_path) for node in cluster.nodes if node.role == "submaster"]
         pipes, pids = [context.Pipe() for _ in range(settings.process_count)], []
