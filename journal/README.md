@@ -56,6 +56,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Large results as segments](segmented-partials.md)
 - [Merging within a site](merge-path.md)
 - [The time from the last chunk to the client](merge-tail.md)
+- [The end of a query with a large result](early-rounds.md)
 - [Flush epochs](flush-epochs.md)
 - [Moving a partial from an executor to its daemon](executor-transfer.md)
 - [Sums that stay in executors](executor-sums.md)

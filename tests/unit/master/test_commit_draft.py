@@ -4,10 +4,14 @@ import numpy as np
 import pytest
 
 from livehist import Column
-from livehist.master.queries.commit_draft import MAX_BLOB_COUNT, DraftBuilder, SiteBatch
+from livehist.errors import ProtocolError
+from livehist.master.queries.commit_draft import MAX_BLOB_COUNT, DraftBuilder, EarlyDecoder, SiteBatch
 from livehist.master.queries.total import Total
 from livehist.merging.store import ResultStore
-from tests.unit.output_samples import create_partial, decode_encoded, encode_partial, transmit_partial
+from livehist.merging.transfer import Arrival
+from livehist.outputs.partial import Partial
+from livehist.tasks import TaskSet
+from tests.unit.output_samples import build_encoded, create_partial, decode_encoded, encode_partial, transmit_partial
 
 
 def create_batch(rank, row_count=1):
@@ -42,3 +46,28 @@ def test_batches_are_in_the_total_and_the_blob_once(saved_row_count, blob_count,
         assert list(partial.coverage) == ranks
         assert (outputs["sum"] == len(ranks)).all()
         assert np.array_equal(outputs["ranks"], np.repeat(ranks, [1 if rank else saved_row_count for rank in ranks]))
+
+
+@pytest.mark.parametrize("is_accepted", [True, False])
+def test_arriving_batch_is_decoded_for_one_use_unless_it_is_refused(is_accepted):
+    async def take_handles(arrival_partial):
+        decoder, arrival = EarlyDecoder(ResultStore(), "query"), Arrival(None, arrival_partial)
+        decoder.add_arrival(arrival, TaskSet())
+        arrival.verdict.set_result(is_accepted)
+        await asyncio.sleep(0)
+        return [await decoder.take_handle(arrival_partial) for _ in range(2)]
+
+    first, second = asyncio.run(take_handles(encoded := encode_partial(create_batch(1))))
+    assert (isinstance(first, Partial), first.coverage, second) == (is_accepted, encoded.coverage, encoded)
+
+
+def test_malformed_arrival_fails_its_draft():
+    async def build_from_arrival():
+        results, encoded = ResultStore(), build_encoded([b"malformed"])
+        builder = DraftBuilder(results, "query", decoder := EarlyDecoder(results, "query"))
+        decoder.add_arrival(Arrival(None, encoded), TaskSet())
+        previous = await Total.from_handle(results, "query", Partial())
+        await builder.build_draft([SiteBatch(encoded, "site", 10)], previous, 0, is_last=True)
+
+    with pytest.raises(ProtocolError, match="malformed partial"):
+        asyncio.run(build_from_arrival())
