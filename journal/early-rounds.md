@@ -9,15 +9,15 @@
 | --- | --- | --- | --- |
 | Bytes sent; received | 1.0 R; 1.0 R | R; R less the sub-master's share | Each worker has every bin filled, and some worker must receive each partial. |
 | Bytes per number | 8.0 | 7.9 | The entropy-coded tags are 0.8% of the bytes. The rest are mantissas of weighted sums, which no exact encoding shortens. |
-| Calls made; served | About 11 each, of 2 MB | 1 | Each has under 2 ms of overhead. |
-| Passes over R in the daemon | 10: fetch, verify, merge, pack, store, encrypt, decrypt, verify, unpack, add | 4 | 0.17 s of CPU on one machine, without the tunnel. |
+| Calls made; served | About 11 each, of 2 MB | 1 | Designs with fewer partners were slower; see below. |
+| Passes over R in the daemon | 10: fetch, verify, merge, pack, store, encrypt, decrypt, verify, unpack, add | 4 | On one machine, without a tunnel, the daemon needs 0.22 s of CPU for a whole query of four chunks. |
 
 On 60 machines at one site, the median worker had finished its part of a round after 0.45 s, which is the time to send and receive R through the tunnels of these machines. The round took 0.66 to 1.04 s.
 The slowest worker needed 0.3 to 0.7 s for a split that took the median one 0.07 s. So the bytes are at their floor, and the loss is that of two barriers on the slowest worker: its last chunk, and then its transfers.
 
 ## Designs
 
-The commit "Experiment: streamed trees, speed-aware summers and early rounds" (branch `merging-variants`) has all of them. They alternated on 60 one-core machines at one site, without link delays, with a
+Commit 284e7782 (branch `merging-variants`) has all of them. They alternated on 60 one-core machines at one site, without link delays, with a
 sub-master of four cores. Every answer was checked. The times are medians of four queries. The second column takes the latest of the machines' clocks, which differed by up to 0.4 s, so only its differences count.
 
 | Design | Query, s | Last chunk to client, s |
@@ -48,7 +48,7 @@ With ten workers per site the rule seldom applies, because it needs seven finish
 ## The leader's last commit
 
 With 12 workers at six sites and 50 histograms of 20 MB in all, the commit followed the last batch by 0.28 s on a quiet 32-core machine. The merge process began to decode when the last site announced its batch, and the
-heads then queued behind 60 parts. It needs 0.6 s of CPU, but took 0.45 s on 32 cores and 0.33 s on four: it hands the GIL over about 2,500 times.
+heads then queued behind 60 parts. It needs 0.6 s of CPU, but took 0.45 s on 32 cores and 0.33 s on four: by a count from the source, it hands the GIL over about 2,500 times.
 
 | Change | Measure | Before | After |
 | --- | --- | --- | --- |
@@ -57,7 +57,7 @@ heads then queued behind 60 parts. It needs 0.6 s of CPU, but took 0.45 s on 32 
 | Validate a part's segments in one call | Six complete batches to their blobs and view, four shared cores | 0.382, 0.349 s | 0.345, 0.312 s |
 | Not kept: one thread per part, or two or six parts at once | The same, quiet; the query's last commit | 0.47; 0.17 s | 0.38 to 0.40; 0.21 s |
 | Not kept: longer matches in the tags' compression | Decompression per number | 1.5 ns | 1.3 ns |
-| Not kept (branch `merging-commit-wait`): a live commit also waits for the last chunks, and 2.5 s for the last round | A trial of 20 files, quiet; 240 virtual workers | 0.57 to 0.85; 5.98 s | 0.59 to 0.77; 6.02 s |
+| Not kept (5b1ef385, branch `merging-commit-wait`): a live commit also waits for the last chunks, and 2.5 s for the last round | A trial of 20 files, quiet; 240 virtual workers | 0.57 to 0.85; 5.98 s | 0.59 to 0.77; 6.02 s |
 
 ## 2 GB with live views
 
