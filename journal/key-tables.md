@@ -77,6 +77,11 @@ figures include the change to merge processes, whose time counts towards the mas
 The target of 1.5 s of the master's CPU is missed. Its profile is flat: a third adds bins, whose rows move between packed segments; a quarter
 decodes and validates batches; the rest encodes, transfers and writes each commit's total.
 
+## A watcher of 100,000 histograms
+
+The gap between its views is the client's own time. With the previous view still alive, decoding took 0.7 s instead of 0.25 s, for garbage collections, which now pause. Attributes without mutable values are decoded once,
+which takes building the histograms from 2.9 to 2.4 s. Both are CPU times on a busy machine. The script's 20,000 histograms cost the master's daemon 0.7 to 0.9 s, and its merge process 2.2 s.
+
 ## Many keys with lists
 
 Sixteen chunks that each returned the same 200,000 keys with a short list did not end within 400 s. Each chunk's list was a fragment, which cost every encoding 23 µs and every decoding 12 µs, so

@@ -29,6 +29,7 @@ from livehist.outputs.kernels.calls import PARAMETER_TYPES, load_kernel
 from livehist.outputs.kernels.object_code import KernelGroup
 from livehist.outputs.nodes.mapping import DictNode
 from livehist.outputs.tree import Outputs
+from livehist.system.garbage_collection import pause_garbage_collection
 
 
 class OverlapError(LivehistError):
@@ -111,7 +112,8 @@ class Partial:
     @classmethod
     def decode_first_part(cls, buffer: Buffer, source_id: int) -> "Partial":
         """Until `add_parts` has supplied a segment, an operation on its values raises `MissingSegmentError`."""
-        (coverage, root, splits, moments_root, derived), reader = decode_first_part(buffer, source_id)
+        with pause_garbage_collection():
+            (coverage, root, splits, moments_root, derived), reader = decode_first_part(buffer, source_id)
         return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived, reader)
 
     def add_parts(self, parts: Iterable[Buffer], is_last: bool) -> int:

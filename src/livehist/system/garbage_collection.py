@@ -8,8 +8,8 @@ from contextlib import contextmanager
 @contextmanager
 def pause_garbage_collection() -> Iterator[None]:
     """Code that allocates many objects and frees few would have each collection traverse them in vain."""
-    was_enabled = gc.isenabled()
-    gc.disable()
+    if was_enabled := gc.isenabled():  # Otherwise another thread may enable it before this one would disable it.
+        gc.disable()
     try:
         yield
     finally:

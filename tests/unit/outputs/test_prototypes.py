@@ -6,6 +6,7 @@ import pytest
 
 from livehist.outputs.conversion.histograms import build_histogram, convert_histogram
 from livehist.outputs.conversion.prototypes import build_from_prototype, convert_with_prototype
+from livehist.outputs.tree import Outputs
 
 AXES = {
     "s": (lambda: hist.axis.StrCategory([], growth=True, name="s"), lambda values: [f"c{item}" for item in values]),
@@ -44,3 +45,12 @@ def test_growing_axes_in_any_position_give_the_same_nodes_and_histograms(names, 
         item.fill(**{name: AXES[name][1](np.array([11])) for name in names})
     assert built == expected and built.axes.size == expected.axes.size
     assert build_from_prototype(total) == build_histogram(total)  # The prototype has not grown.
+
+
+@pytest.mark.parametrize("metadata", ["text", ["item"]])
+def test_built_histograms_share_no_attributes(metadata):
+    histogram = hist.Hist(hist.axis.Regular(3, 0, 1, metadata=metadata), metadata=metadata).fill([0.5])
+    first, second = Outputs.from_user({"a": histogram, "b": histogram}, 0).to_user().values()
+    for item in (first, first.axes[0]):
+        item.metadata *= 2
+    assert second.metadata == second.axes[0].metadata == metadata

@@ -15,7 +15,7 @@ from livehist.errors import OutputError
 from livehist.outputs.arrays.exact import ExactArray
 from livehist.outputs.arrays.moments import convert_from_moments, convert_to_moments
 from livehist.outputs.arrays.segment import SEGMENT_LENGTH
-from livehist.outputs.encoding.plain import decode_plain, encode_plain
+from livehist.outputs.encoding.plain import decode_attributes, decode_plain, encode_plain
 from livehist.outputs.fills.scatter import add_row_group
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, SparseStorage
 from livehist.outputs.kernels.calls import CONTIGUOUS, Offsets, Rows, find_filled_rows
@@ -217,7 +217,7 @@ def split_attributes(histogram: Any, storage_name: str) -> tuple[bytes, bool]:
 
 
 def restore_attributes(histogram: Any, node: HistogramNode) -> None:
-    histogram.__dict__ = decode_plain(node.attributes) | {_VARIANCE_FLAG: node.is_variance_known}
+    histogram.__dict__ = decode_attributes(node.attributes) | {_VARIANCE_FLAG: node.is_variance_known}
     if node.storage == "Mean" and not node.is_variance_known:
         vars(histogram)[WEIGHTED_MEAN_FLAG] = True
 

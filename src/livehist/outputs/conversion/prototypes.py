@@ -20,7 +20,7 @@ from livehist.outputs.conversion.histograms import (
     restore_attributes,
     split_attributes,
 )
-from livehist.outputs.encoding.plain import decode_plain, encode_plain
+from livehist.outputs.encoding.plain import decode_attributes, encode_plain
 from livehist.outputs.fills.sparse_storage import CORE_SLOT, FIELD_COUNT_BY_CORE_TYPE
 from livehist.outputs.kernels.calls import Floats, Offsets
 from livehist.outputs.nodes.axes import Axis, Category
@@ -113,7 +113,7 @@ def build_from_prototype(node: HistogramNode) -> Any:
     axes = list(map(_allocate_like, prototype.axes))
     for index, axis in enumerate(axes):
         axis._ax = core.axis(index)
-        axis.__dict__ = decode_plain(node.axes[index].attributes)
+        axis.__dict__ = decode_attributes(node.axes[index].attributes)
     histogram._hist, histogram.axes = core, tuple.__new__(type(prototype.axes), axes)
     restore_attributes(histogram, node)
     return histogram

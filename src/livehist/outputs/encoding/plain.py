@@ -1,5 +1,6 @@
 """A data-only, type-preserving encoding of plain values: dict keys, list and set items, metadata and columns."""
 
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -14,6 +15,7 @@ from livehist.outputs.encoding.plain_classes import has_named_class, restore_val
 from livehist.outputs.limits import MAX_NESTING_DEPTH
 
 _NATIVE_TYPES = frozenset({type(None), bool, float, str, bytes})
+_MAX_CACHED_BYTES = 1024
 _COLLECTION_BY_TAG = {collection.__name__: collection for collection in (list, tuple, set, frozenset)}
 
 
@@ -89,3 +91,15 @@ def decode_plain(data: Buffer, restore_other: Callable[..., Any] | None = None) 
         return _from_tagged(msgspec.msgpack.decode(data), restore_other)
     except (msgspec.DecodeError, ValueError, TypeError, LookupError, SyntaxError, RecursionError) as error:
         raise ProtocolError(f"malformed plain value in an output: {error}") from error
+
+
+def decode_attributes(data: bytes) -> dict[str, Any]:
+    """Like `decode_plain`, for a dict that many histograms or axes repeat. The result shares no mutable value."""
+    flat = _decode_flat_dict(data) if len(data) <= _MAX_CACHED_BYTES else None
+    return decode_plain(data) if flat is None else flat.copy()
+
+
+@functools.lru_cache(1024)
+def _decode_flat_dict(data: bytes) -> dict[str, Any] | None:
+    value = decode_plain(data)
+    return value if _NATIVE_TYPES.issuperset(map(type, value.values())) else None
