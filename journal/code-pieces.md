@@ -27,3 +27,25 @@ Seconds from `submit` to the result, on a TLS cluster of two workers on a loaded
 Loading them once per worker needs objects that outlive a query. A table of many small objects has no payloads, and is sent again.
 
 **Tests.** tests/cluster/test_large_code.py.
+
+## Corrections that an edit does not load again
+
+Objects that outlive a query would carry one query's state into the next. Files do not: a private mapping gives each executor the same bytes, and copies only the pages that it writes.
+
+- **Arrays** from 32 KiB on are pickled out of band (format 8). The client hashes them in place, and an executor maps the pieces side by side. The files also serve as the snapshot from which
+  written pages are restored, so nothing is copied.
+- **A correctionlib set** pickles its text as such a buffer, and a shipped JSON file is mapped. The worker keeps, per user and digest, the set's names and the corrections that were used. A later query parses only those.
+
+`python -m benchmarks.corrections`: seconds from `submit` to the result of an edited one-file trial, on one worker of a loaded machine. Without corrections it takes 0.065 s.
+
+| Corrections | Before | After |
+| --- | --- | --- |
+| 124 MB of arrays in the script | 0.42 | 0.07 to 0.10 |
+| 1 GB of arrays in the script | About 3, from the table above | 0.12 |
+| 124 MB of correctionlib JSON, loaded by the script | 0.80 | 0.10 |
+| The same, loaded by a module | 1.00, of which 0.76 on the worker | 0.20 to 0.32, of which 0.06 on the worker |
+| 124 MB of arrays that a module loads with `np.load` | Not changed | 0.22 to 0.49 |
+
+**What remains.** A module's top level runs in every executor, so its `np.load` reads the files again. The client still hashes every array for each edit.
+
+**Tests.** tests/unit/analysis_state/test_mapped_arrays.py and tests/unit/executor/test_correction_cache.py.

@@ -142,3 +142,31 @@ daemon's profile for a package of 100 files; end to end, that gain was within th
 | A spare mounts its namespace before it has code | Not built. It would gain 6 ms, and a credential that appeared after the mounts would be visible to a later query. |
 | A confined template per user | Not built: 7 ms, by an earlier prototype. |
 | Keep loaded corrections across edits | Not built. 128 MB of arrays cost an executor 0.06 to 0.07 s (0.46 s in memory that the host has reclaimed), and 38 MB of correctionlib's JSON 0.09 to 0.13 s. Saving that needs a process that has run one query's code and forks another's. |
+
+## The fixed cost of a trial
+
+Trials on 60 one-core VMs had gone from a median of 0.44 s to 0.61 s, and busy workers' spares were suspected. On an idle worker, nothing had regressed: a one-chunk scan cost 72 to 75 ms of CPU time, against 70 to 77 ms at d38844b7.
+The VMs' profile showed under 2% for zeroing pages, and no sign of the spares.
+
+| Cause | CPU ms per query |
+| --- | --- |
+| Daemon | 13 to 15 |
+| `fork` in the template | 7 |
+| 4,800 page faults | About 17 |
+| Python in the executor; about 6 when warm | 25 |
+| Exit | 7 |
+
+With a spare, 34 ms of that precede the result: the code directory 2.5, confinement 11, the executor's objects 4 and the run 15. The fork, the faults and the exit, about 30 ms, are the floor of a process per query.
+
+| Option | Result |
+| --- | --- |
+| One more spare than slots, for a query that arrives before the last spare is replaced | Kept. With Poisson arrivals, start-up's 90th percentile fell from 33 to 27 ms, and the latency's by about 10%, in two runs each on an idle and a busy worker. |
+| An idle template looks for orphans once a second | Kept. Each template had used 0.6% of a core. |
+| The client fetches its request sequence while it packs, and opens its second connection during the submission | Kept. A process's first query spends 0.19 s instead of 0.24 s outside the leader, at a round trip of 40 ms. |
+| A spare faults in the heap that an ended executor has just freed, before the host reclaims it (3 ms per MB, against 0.13) | Not kept: 144 against 116 ms of CPU time, and 127 against 119, for no gain in latency. |
+| A spare writes the pages that earlier executors copied | Not kept: slot time from 34 to 28 ms, no CPU time saved, and 50 lines. |
+| Removing the audit hook | Not done. We estimate under 1%, and only it sees `io.FileIO` and a saved reference to `open`. |
+
+**The targets of 0.5 s and 1 s are still missed.** On 60 VMs, c859f57d took 0.54 s at the median and 1.85 s at the 95th percentile, against 0.61 s and 2.90 s before. These are single runs, and include the other changes of those hours. A process's first
+query took 0.71 s, and later ones 0.49 s. Half of the median passes outside the leader's record of the query, mostly in round trips: every client request also waits for a confirmation of leadership, about 45 ms, so a poll for a view that is already committed costs two.
+The 95th percentile consists of trials with a result of 22 MB or with heavy combinatorics, not of start-up.

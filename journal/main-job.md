@@ -75,3 +75,20 @@ At 371d4881, with a process per analyst, the sum was 3.65 s (3.62 to 3.68) again
 No cause was found at b7eee29b. With one worker pinned to a core, 18 queries of each analysis used the same CPU time in both versions, within a spread of 25%, and the executors' `perf` samples differed by under 7% in either direction.
 The whole job, once each on a loaded machine, took 3.12 s against 2.88, with about 10% more CPU time per slot; the time after the last chunk was the same. With the same benchmark code for both, the first runs took 5.4 s against 13.7,
 because each new client process makes the workers of 94c0d2c start an interpreter. A difference of 7% needs a quiet machine to resolve, and remains open.
+
+## The difference from 94c0d2c
+
+With the same one-process benchmark on an idle machine, 94c0d2c took 3.79, 3.13 and 3.62 s, and a0177ffa 3.66, 3.47 and 3.83 s: the medians differ by 1%, and the runs by 20%. Slot times were equal. Two differences were real:
+
+- The typical query took 0.25 to 0.35 s from its last batch to completion, against 0.14 to 0.26 s, and its workers' daemons used 2.3 CPU s against 1.2.
+- Each new analyst process compiles and analyses the whole `benchmarks` package at its first submission, which takes 0.3 s and is now paid three times. The package has grown from 72 to 100 files, past the size that
+  is sent along with a job, which costs another 0.06 s. That accounts for the first runs' 0.9 s.
+
+The slots alone still take 2.1 s. The interpreter has 41%, 45% and 24% of the light, typical and heavy analyses' CPU time.
+
+| Option | Result |
+| --- | --- |
+| A ufunc on lists of numbers skips the general broadcasting | Kept: 12 to 20 µs per operation instead of 29 to 56, and a light chunk in 4.0 ms instead of 4.7. The heavy analysis's gain is within the noise. |
+| 16-bit indexes for the gathers of combinations | Not kept: 3 to 6% of the heavy chunk alone, and within the noise in the job. |
+| A gather and its arithmetic in blocks that fit the cache | Not kept: 2 to 3%. |
+| Evaluating whole expressions lazily, in blocks | A prototype halved the time per triplet, from 20 to 10 ns, which would save about 0.2 s. Not built: errors would be raised at another line. |

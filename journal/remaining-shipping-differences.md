@@ -36,3 +36,6 @@ sums of weights cover the same events, and programs rely on the documented rule.
 **Comparing imports only once** would delete the client's second import, about 850 lines, and with it the side effect above. It was not done. Without that import, a client does not know
 which values it has changed, so a changed value of over 1 MiB would be refused, and so would a constant that the script sets before a dependent module's import. Both work today.
 `shipping/` and the guards therefore grew from 9,400 to 9,900 lines, mostly for [large tables](unchanged-tables.md), [probes](state-probes.md) and [pieces](code-pieces.md).
+
+**The guards' size** was reviewed again. `duplicates` found only coincidences, and no code was unused. The two guards of random numbers are now one module, and the probes share one object for a chunk's calls. That paid for mapped arrays, and no more:
+`analysis_state/`, `executor/probes/` and `executor/loader.py` went from 4,811 to 4,802 lines. Each remaining check prevents a recorded wrong result.
