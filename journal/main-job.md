@@ -82,7 +82,7 @@ With the same one-process benchmark on an idle machine, 94c0d2c took 3.79, 3.13 
 
 - The typical query took 0.25 to 0.35 s from its last batch to completion, against 0.14 to 0.26 s, and its workers' daemons used 2.3 CPU s against 1.2.
 - Each new analyst process compiles and analyses the whole `benchmarks` package at its first submission, which takes 0.3 s and is now paid three times. The package has grown from 72 to 100 files, past the size that
-  is sent along with a job, which costs another 0.06 s. That accounts for the first runs' 0.9 s.
+  is sent along with a job, which costs another 0.06 s. Together that is about the 0.9 s which the first runs lost.
 
 The slots alone still take 2.1 s. The interpreter has 41%, 45% and 24% of the light, typical and heavy analyses' CPU time.
 
