@@ -151,7 +151,7 @@ class ChunkQueue:
 
     @property
     def is_stalled(self) -> bool:
-        return bool(self.runs) and all(run.is_stalled for run in self.runs)
+        return bool(self.runs) and self.runs[0].is_stalled and all(run.is_stalled for run in self.runs)
 
     def find_resumable_run(self) -> Run | None:
         runs = self.runs if self.active_run_count < len(self.runs) else ()
