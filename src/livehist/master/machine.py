@@ -394,8 +394,10 @@ class MasterMachine(Parent[ClusterJob]):
 
     def _grant_chunks(self, job: ClusterJob, now: float, only_site: str | None = None) -> None:
         for site in self._grants.select_sites(job, self.children, now, only_site):
-            limits = self._grants.compute_limits(job, site, len(self._job_directives.get(site.name, ())))
-            if (count := count_grant_chunks(job, site.name, limits)) and self._prepare_job(job, now):
+            job_directives = self._job_directives.get(site.name, {}).values()
+            limits = self._grants.compute_limits(job, site, len(job_directives))
+            granted_count = sum(grant.count_chunks() for item in job_directives for grant in item.assignments)
+            if (count := count_grant_chunks(job, site.name, limits, granted_count)) and self._prepare_job(job, now):
                 job.has_turn = limits.is_turn
                 self._grant_planned_chunks(job, site, count, now)
 

@@ -27,6 +27,9 @@ class Assignment(Struct, array_like=True):
     is_turn: bool = False  # The job's next grant follows the end of this one. See `SiteRotation`.
     references: ChunkReferences | None = None  # Further chunks of a grant.
 
+    def count_chunks(self) -> int:
+        return len(self.chunks) + (0 if self.references is None else len(self.references.indexes))
+
     def compute_indexes(self) -> BitMap:
         indexes = BitMap([chunk.index for chunk in self.chunks])
         return indexes if self.references is None else indexes | self.references.indexes

@@ -137,10 +137,15 @@ def _compute_demand(job: PlannedJob, site: Child) -> float:
     return _limit_priority(job) * min(1.0, job.unfinished_count / max(1, site.slot_count))
 
 
-def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits) -> int:
-    """Return the size of the next grant. Small refills are deferred."""
+def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits, granted_count: int = 0) -> int:
+    """Return the size of the next grant. The site's next directive already has `granted_count` chunks.
+
+    Small refills are deferred, and so are those that can wait for a directive that is not full.
+    """
     assignable_count = job.planned[site].intersection_cardinality(job.ledger.pending)
     unfinished_count = len(job.compute_unfinished(site))
+    if granted_count >= CHUNKS_PER_DIRECTIVE and not job.is_short and 4 * unfinished_count > limits.window:
+        return 0
     # With all its chunks in the first grant, each worker needs only one packet.
     max_count = MAX_GRANT_CHUNKS if not unfinished_count and assignable_count <= MAX_GRANT_CHUNKS else limits.max_count
     free_count = limits.window - unfinished_count
