@@ -46,3 +46,49 @@ from 2.5 to 1.2 s in the median and from 7.7 to 3.8 s at p95; the oldest was 9.4
 
 A chunk that the leader had recalled just after its start stayed marked as leaving the site, so the site never duplicated it. It then waited 7 s for a busy source that had
 run out of chunks itself.
+
+## Moves that cost more than the scan
+
+On 480 machines, a partner's first read from a neighbor took 0.4 to 0.7 s, for chunks of 5 ms. `benchmarks.virtual_traffic --connection-seconds 0.4` reproduces that. These are means of four edits of the scan in
+each of two seeds, on 120 virtual workers. The first run, which moves nothing, takes 1.40 s.
+
+| Design | Seconds |
+| --- | --- |
+| Before | 1.59 |
+| An idle holder repeats the last 0.1 s of chunks at any reader | 1.43 |
+| Partners connect to their sources in advance | 1.43 |
+| **Both** | 1.32 |
+| Connections cost nothing, with or without either | 1.17 |
+
+Even then the fullest site computes from 0.1 to 0.95 s. Its unreplicated files alone are 1.4 times an equal share, and the smallest site is done at 0.4 s.
+
+## Combinatorics
+
+Traces of every grant showed two faults, each of which could make an edit as slow as a first run:
+
+- **An edit started with the rate of its predecessor's last chunks,** which are the costly ones: 57 µs per event instead of 2.4. The leader then planned a third of all chunks for other sites, and took seven seconds to undo that.
+  It now remembers the rate of a job's first half.
+- **A run that ended at a divided chunk blamed the file before it.** The subchunks then had no cost factor, made each of their workers seem slow, and moved back and forth one at a time for 2.5 s.
+
+| 120 virtual workers, means of four seeds; 5.4 s of CPU time per slot | First run | First edit | Second edit |
+| --- | --- | --- | --- |
+| Before | 10.7 | 8.3 | 7.4 |
+| **Both fixes,** and a prior for a site's rate that grows with its slots | 10.5 | 7.7 | 7.4 |
+| Also a packet at once for a large chunk that has moved to a worker with a long queue; not kept | 10.6 | 7.8 | 7.3 |
+
+A first run is at 7 s as far as an edit. Its tail consists of costly files that nothing distinguishes before they run: each needs 1.5 s to be noticed, 0.3 s to be timed and 0.4 s to be spread, and some follow another on one worker.
+A link of 1 Gbit/s feeds only five cores with ordinary chunks of this query, so a larger cluster can move little but its costly files.
+
+## A large query behind short ones
+
+With four users who each keep a query of 0.4 s running on six virtual workers, a new large query had its first view after 6.4 and 9.5 s, and none in four other runs of 10 s. Its floor of one slot was spread over all workers,
+and every arrival suspended its runs. The longest-starved job now competes with the short ones, and that view takes 3.5 to 5.0 s.
+
+| Promotion | Busy users' shares, three seeds | Mean beside an endless query, two seeds |
+| --- | --- | --- |
+| None | 0.53 to 1.36 | 5.3, 6.1 s |
+| Of any job | 0.56 to 1.97: a user with eight queries always has a starved one | |
+| Unless its user has a lead | 0.77 to 1.20 | 6.2, 7.2 s |
+| **And for at most 1.5 s of the cluster per finished chunk** | Not repeated | 5.9, 6.4 s |
+
+Trials in open traffic were unchanged.

@@ -21,3 +21,57 @@ Trials were cut off at 40 s and other queries at 60 s. Each cell has two seeds, 
 The chosen design removes the amplification, but not the overload. The worker would need about 360 s to process its share, 126 s to send it, and 60 s if
 its readers cached each file. Only a second copy of its files would remove that bound. The model's file service is first in, first out, so it
 shows neither the serving gate nor turns among jobs. The design has not been measured on real workers.
+
+## The second design: one reader per file
+
+That mitigation failed on 60 machines, where a real-time process took 85% of one worker's core: 169 of 270 queries completed, and 192 on faster machines. Duplicates were no longer the cause.
+Each of the holder's 59 unreplicated files was fetched by five workers in the median, because every job found the slow worker anew and chose readers by their load at that moment.
+
+- A site keeps each worker's slowdown across jobs, and tells the leader. A slow worker runs no chunk of popular data.
+- Each popular file has one reader: the first of its root's partners in rendezvous order. That reader's cache serves all later jobs.
+- Data is popular as soon as a second query runs over it. Before, the first had to end, which is what the slow holder prevented.
+- The file service orders reads by priority, and checks cached files in batches. That part belongs to the read path, and is in every figure on machines below.
+
+The virtual model got a file service that orders by priority and takes its executors' core while it works. `benchmarks.virtual_traffic --cases slow-holder --workers 36 --seconds 50`, seeds 1 to 3:
+
+| Placement alone | Mean time, s | Scans' p95 | Trials' p95 | MB sent by the holder |
+| --- | --- | --- | --- | --- |
+| Before | 19.6, 27.1, 22.0 | 15, 92, 25 | 3.9, 5.7, 4.8 | 962, 1,043, 1,135 |
+| One reader per file | 8.8, 9.9, 9.4 | 12, 14, 15 | 3.4, 7.2, 3.4 | 473, 553, 582 |
+| With the stricter test for a slow worker, below | 9.0, 12.9, 11.9 | 15, 13, 16 | 4.5, 7.6, 4.7 | 498, 602, 718 |
+
+About 450 MB is each column once, which takes this holder 47 s. All those arrivals fall into that time, so **the trials' p95 does not improve in this model.**
+
+| Real processes, one run each | Before | After |
+| --- | --- | --- |
+| 24 local workers, one stopped for 94% of the time; 51 queries in 45 s, and 15 s to finish | 21 complete; trials 2.6 s, p95 unfinished | 51; 0.76 and 3.4 s. The host was busier in the first run. |
+| 60 machines, 270 queries in 180 s, cold caches | 192 complete | All that were not cancelled; trials 0.64 and 2.2 s, mean 4.2 s |
+
+The first row is `benchmarks.uneven.traffic --local DIRECTORY --workers 24 --rate 1 --seconds 45 --drain-seconds 15 --analysts 10 --slow-holder 0.06`. Both rows predate the stricter test.
+On the machines, 92% of the calls on the holder's files ran at each file's main reader. Every query of over 30 s arrived in the first 17 s, while the files were being copied. With the stricter test those took 23 to 76 s instead of 8 to 58 s,
+in a run that lost a machine. That copying is the bound: only a replica made before the slowdown would remove it.
+
+### What failed
+
+| Attempt | Result |
+| --- | --- |
+| A slowdown is the median of the last seven runs, and an overdue run counts as 6 | **Normal traffic on machines got worse:** mean 1.93 to 2.79 s, the burst 12.6 to 28 s. The virtual model did not show it. First runs, runs of 10 ms and the daemon's own serving made healthy workers seem slow. They then got only trials, whose runs are all first runs. Counting none of those, and each file once, gave 1.83 and 15.8 s. |
+| Reads in the order of least service | Scans waited 20 to 40 s, since every new long query first got as much as the scan had had. |
+| A trial joins a fetch that a long query has queued | It waited 25 to 32 s. |
+| A slow worker's roots are congested for data that is read once, too | `mixed` went from 1.21 to 1.49 times its ideal in one seed. |
+| The slowdown across jobs is a floor for a job's own | With two slow workers of three, the job's median became theirs: 38 to 48 s. |
+
+A root also counted as a slow disk once a run and its duplicate were both overdue, and its unreplicated chunks then got no duplicate for 60 s. One scan waited 43 s for that.
+
+## A slow storage server
+
+Time over the ideal in virtual time, two seeds, with two servers per site and two replicas. One server has a fraction of the usual 2 GB/s, and needs 0.2 to keep up.
+
+| Design | None slow | 0.15 | 0.08 | 0.03 | 0.08, short chunks | All at 0.125 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **The site's rate, and avoiding a root whose reads take three times a run's estimate** | 1.14, 1.15 | 1.19, 1.22 | 1.18, 1.21 | 1.29, 1.22 | 1.24, 1.23 | 2.25, 2.33 |
+| Avoiding it from half a run's CPU time | 1.14, 1.15 | 1.15, 1.17 | 1.16, 1.16 | 1.18, 1.18 | 1.17, 1.14 | 3.08, 2.86 |
+| Only if its runs wait five times as long as another server's (ee9050f9) | 1.14, 1.15 | 1.16, 1.19 | 1.18, 1.17 | 1.29, 1.22 | 1.16, 1.16 | 2.95, 2.80 |
+| The same, for 3 s instead of 60 s | 1.14, 1.15 | 1.15, 1.16 | 1.18, 1.18 | 1.29, 1.22 | 1.16, 1.17 | 2.96, 2.75 |
+
+The first stays. The others gain up to 9% with one slow server, and lose 18 to 37% if all are saturated: slots then pile up at one server after the other, so each seems slow in turn.
