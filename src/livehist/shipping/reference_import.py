@@ -9,7 +9,6 @@ import inspect
 import math
 import os
 import re
-import shutil
 import sys
 import tempfile
 import threading
@@ -236,8 +235,7 @@ def _can_import_again(package: str) -> bool:
 
 @cached(LRUCache(64), key=lambda request, *_: request, condition=threading.Condition())
 def _run_comparison(request: _Request, files: BundleFiles, client: ClientValues) -> Comparison:
-    directory = os.path.realpath(tempfile.mkdtemp(prefix="livehist-"))
-    try:
+    with tempfile.TemporaryDirectory(prefix="livehist-") as directory:
         for relative_path in files.pieces:
             path = Path(directory, relative_path)
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -245,11 +243,9 @@ def _run_comparison(request: _Request, files: BundleFiles, client: ClientValues)
                 path.write_bytes(files.contents[relative_path])
             else:  # `FileProtection` redirects a write to it.
                 path.symlink_to(files.paths[relative_path].absolute())
-        arguments = request, client, directory
+        arguments = request, client, os.path.realpath(directory)
         while isinstance(result := _repeat_import(*arguments), _Failure) and _can_import_again(result.package):
             _stateful_packages.add(result.package)
-    finally:
-        threading.Thread(target=shutil.rmtree, args=(directory, True)).start()  # It can take 0.1 s.
     if isinstance(result, _Failure):
         raise InvalidRequestError(
             "the analysis's modules cannot be imported from the shipped files; files=[...] ships data files, "
