@@ -103,6 +103,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Probing an analysis's state once per data set](state-probes.md)
 - [Large tables that no chunk changes](unchanged-tables.md)
 - [The remaining differences between an executor and the client](remaining-shipping-differences.md)
+- [The size of code shipping and its guards](shipping-size.md)
 - [Shipping the client's changes to modules](module-changes.md)
 - [Checking the import in the executor](executor-import-check.md)
 - [Executors with the client's hash secret](client-hash-secret.md)
