@@ -14,7 +14,6 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import cached_property
-from pathlib import Path
 from typing import Any, ClassVar
 from unittest import mock
 
@@ -30,6 +29,7 @@ from livehist.environment.library_patches import (
     is_patching_enabled,
     patch_attributes,
 )
+from livehist.executor.shipped_files import is_large_shipped_file
 
 MAX_CACHED_JSON_LENGTH = 256 << 20
 MIN_LAZY_JSON_LENGTH = 1 << 20
@@ -64,7 +64,6 @@ class SetSource:
     """The JSON of a correction set: `content` is a string, its bytes, or those of a file with `extension`."""
 
     storage: ClassVar[tuple[int, StepStorage] | None] = None  # With the ID of the process that may use it.
-    shipped_directory: ClassVar[Path | None] = None  # Its files never change.
 
     def __init__(self, content: Any, extension: str, digest: bytes) -> None:
         self._content, self._extension, self._digest = content, extension, digest
@@ -188,11 +187,7 @@ def _initialize_from_text(self: Any, data: Any) -> None:
 
 def _read_file(filename: str) -> Any:
     with open(filename, "rb") as file:
-        directory = SetSource.shipped_directory
-        is_shipped = directory is not None and Path(filename).resolve().is_relative_to(directory.resolve())
-        if is_shipped and os.fstat(file.fileno()).st_size >= MIN_LAZY_JSON_LENGTH:
-            return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-        return file.read()
+        return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) if is_large_shipped_file(file) else file.read()
 
 
 def _load_file(set_type: Any, filename: Any) -> Any:

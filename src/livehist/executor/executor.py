@@ -51,6 +51,7 @@ from livehist.executor.protocol import (
 )
 from livehist.executor.read_limit import ReadLimit, WrapMonitor
 from livehist.executor.run_sum import RunSum, append_part
+from livehist.executor.shipped_files import set_shipped_directory
 from livehist.executor.sources import DeferredChannel, ReadChannel, RunSources
 from livehist.executor.splitting import ChunkSplitter, Monitor, call_unmonitored
 from livehist.executor.step_storage import DaemonStepStorage
@@ -144,7 +145,8 @@ class Executor:
         directories = [str(self._files_directory), str(work_path)]
         storage = DaemonStepStorage(self._read_channel)
         self._steps = StepCache(storage, environment, directories, self._loader.function_caches)
-        SetSource.storage, SetSource.shipped_directory = (os.getpid(), storage), self._files_directory
+        SetSource.storage = os.getpid(), storage
+        set_shipped_directory(self._files_directory)
         self._collected_at = 0.0
         self._profiler = Profiler(str(self._files_directory))
         self._reader = EventReader(requires_titles="coffea" in self._loader.artifact.libraries)

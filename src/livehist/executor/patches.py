@@ -34,6 +34,7 @@ PATCHES = (
     ),
     Patch("open, os and subprocess", "analysis_state.input_patches", "install_input_patches", "verify_input_patches"),
     Patch("float32 ufuncs of numpy", "outputs.fast_numpy.patches", "install_fast_loops"),
+    Patch("numpy.load", "executor.shipped_files", "install_array_mapping"),
     Patch("awkward and vector", "fast_awkward.patches", "install_fast_paths"),
     Patch("boost_histogram.Histogram", "outputs.fills.patches", "install_fast_fills"),
     Patch("PackedSelection", "fast_awkward.packed_selection", "install_fast_selections", optional_library="coffea"),

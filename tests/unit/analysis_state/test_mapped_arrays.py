@@ -84,3 +84,64 @@ def test_counts_of_a_trial_call_are_refused(project):
     """)
     with pytest.raises(QueryFailedError, match="counts"):
         project.compute_outputs(analysis)
+
+
+@pytest.mark.parametrize("dtype", ["<f8", ">i4", "c8", "?", "U2", "f4,i2"])
+@pytest.mark.parametrize("order", "CF")
+def test_shipped_npy_file_loads_as_in_the_client(project, dtype, order):
+    table = np.random.default_rng(1).integers(0, 3, (1100, 1000)).astype(dtype, order=order)
+    np.save(project.directory / "table.npy", table)
+    analysis = project.load_module("""
+        import numpy, zlib
+        def process(events):
+            with open("table.npy", "rb") as file:
+                table = numpy.load(file)
+                flags = [table.flags[name] for name in "CFOWA"]
+                return {(table.shape, str(table.dtype), zlib.crc32(table.tobytes()), *flags, file.tell())}
+    """)
+    assert project.compute_outputs(analysis, files=["table.npy"]) == analysis(None)
+
+
+def test_changes_to_a_loaded_npy_file_reach_no_other_load_chunk_or_query(project):
+    np.save(project.directory / "table.npy", np.zeros((4, 100_000)))
+    analysis = project.load_module("""
+        import numpy
+        table, row = numpy.load("table.npy"), numpy.load("table.npy")[1]
+        table[0, 0] = 10
+        def process(events):
+            table[-1, -1] += 1
+            row[5] += 2
+            (local := numpy.load("table.npy"))[2, 7] += 3
+            with open("/proc/self/maps") as file:
+                return [(table.sum(), row.sum(), local.sum(), "table.npy" in file.read())]
+    """)
+    for _ in range(2):
+        assert project.compute_outputs(analysis, files=["table.npy"]) == [(11, 2, 3, True)] * 3
+
+
+def test_clients_change_to_a_loaded_npy_file_is_sent(project):
+    np.save(project.directory / "table.npy", np.zeros(200_000))
+    analysis = project.load_module("import numpy\ntable = numpy.load('table.npy')\nprocess = lambda _: table.sum()")
+    analysis.__globals__["table"][9] = 1
+    assert project.compute_outputs(analysis, files=["table.npy"]) == 3
+
+
+def test_truncated_npy_file_raises_numpys_error(project):
+    np.save(path := project.directory / "table.npy", np.zeros(200_000))
+    path.write_bytes(path.read_bytes()[:-8])
+    analysis = project.load_module("import numpy\nprocess = lambda events: numpy.load('table.npy').sum()")
+    with pytest.raises(QueryFailedError, match="Failed to read all data"):
+        project.compute_outputs(analysis, files=["table.npy"])
+
+
+def test_mapped_npy_file_cannot_be_overwritten(project):
+    np.save(project.directory / "table.npy", np.ones(200_000))
+    analysis = project.load_module("""
+        import numpy
+        table = numpy.load("table.npy")
+        def process(events):
+            numpy.save("table.npy", table * 2)
+            return table.sum()
+    """)
+    with pytest.raises(QueryFailedError, match="Read-only|Permission denied|shipped"):
+        project.compute_outputs(analysis, files=["table.npy"])
