@@ -143,5 +143,5 @@ def test_mapped_npy_file_cannot_be_overwritten(project):
             numpy.save("table.npy", table * 2)
             return table.sum()
     """)
-    with pytest.raises(QueryFailedError, match="Read-only|Permission denied|shipped"):
+    with pytest.raises(QueryFailedError, match=r"Read-only|Permission denied|shipped"):
         project.compute_outputs(analysis, files=["table.npy"])
