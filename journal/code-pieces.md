@@ -34,6 +34,7 @@ Objects that outlive a query would carry one query's state into the next. Files 
 
 - **Arrays** from 32 KiB on are pickled out of band (format 8). The client hashes them in place, and an executor maps the pieces side by side. The files also serve as the snapshot from which
   written pages are restored, so nothing is copied.
+- **`np.load` of a shipped .npy file** from 1 MiB on returns such a mapping too. numpy's own result does not own its memory either.
 - **A correctionlib set** pickles its text as such a buffer, and a shipped JSON file is mapped. The worker keeps, per user and digest, the set's names and the corrections that were used. A later query parses only those.
 
 `python -m benchmarks.corrections`: seconds from `submit` to the result of an edited one-file trial, on one worker of a loaded machine. Without corrections it takes 0.065 s.
@@ -42,10 +43,10 @@ Objects that outlive a query would carry one query's state into the next. Files 
 | --- | --- | --- |
 | 124 MB of arrays in the script | 0.42 | 0.07 to 0.10 |
 | 1 GB of arrays in the script | About 3, from the table above | 0.12 |
-| 124 MB of correctionlib JSON, loaded by the script | 0.80 | 0.10 |
-| The same, loaded by a module | 1.00, of which 0.76 on the worker | 0.20 to 0.32, of which 0.06 on the worker |
-| 124 MB of arrays that a module loads with `np.load` | Not changed | 0.22 to 0.49 |
+| 124 MB of correctionlib JSON, loaded by the script | 0.80 | 0.09 to 0.12 |
+| The same, loaded by a module | 1.00, of which 0.76 on the worker | 0.19, of which 0.07 on the worker; up to 0.34 while the client's checks copied the text twice |
+| 124 MB of arrays that a module loads with `np.load` | 0.22 to 0.49 | 0.11 to 0.15; 0.17 with 1 GB |
 
-**What remains.** A module's top level runs in every executor, so its `np.load` reads the files again. The client still hashes every array for each edit.
+**What remains.** A module's top level runs in every executor, so it reads files of other formats again, such as .npz and ROOT. The client still hashes every array for each edit.
 
 **Tests.** tests/unit/analysis_state/test_mapped_arrays.py and tests/unit/executor/test_correction_cache.py.

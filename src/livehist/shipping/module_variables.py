@@ -124,7 +124,7 @@ def find_quoted_names(root_values: list[Any], values: Mapping[Variable, Any]) ->
     Those are the strings, and the globals with a prefix such as "cut_" or a suffix such as "_up" that code spells out.
     """
     module_names, global_names = {key.module_name for key in values}, {key.global_name for key in values}
-    names = set[str]()
+    names, tail_length = set[str](), max(map(len, global_names), default=0) + 1
     while root_values:
         parts = list_reachable_objects(root_values)
         functions = [part for part in parts if is_user_function(part, module_names)]
@@ -140,7 +140,7 @@ def find_quoted_names(root_values: list[Any], values: Mapping[Variable, Any]) ->
                 for key, value in values.items()
                 if issubclass(type(value), type) and value.__base__ is not object
             ]
-        quoted_names = global_names.intersection(text.rpartition(".")[2] for text in texts)
+        quoted_names = global_names.intersection(text[-tail_length:].rpartition(".")[2] for text in texts)
         names |= (new_names := find_used_names(quoted_names, values) - names)
         root_values = [value for key, value in values.items() if key.global_name in new_names]
     return names

@@ -40,6 +40,7 @@ from livehist.shipping.pickling import (
 )
 
 _NUMBER_TYPES = frozenset({type(None), bool, int, float, complex})
+_TEXT_BLOCK_LENGTH = 1 << 16
 _ADDRESS = re.compile(r"0x[0-9a-fA-F]+")
 # `__reduce_ex__` can return new objects without end, as for a mock.
 MAX_DEPTH = 200
@@ -342,6 +343,16 @@ def _remove_directories(text: str, prefixes: tuple[str, ...]) -> str:
     return functools.reduce(lambda text, prefix: text.replace(prefix, "\0"), prefixes, text)
 
 
+def _hash_text(text: str) -> bytes:
+    """Encoding a long `text` in blocks gives the same digest, without a copy of all of it."""
+    if len(text) <= _TEXT_BLOCK_LENGTH:
+        return xxhash.xxh3_128_digest(text.encode(errors="surrogatepass"), seed=1)
+    hasher = xxhash.xxh3_128(seed=1)
+    for start in range(0, len(text), _TEXT_BLOCK_LENGTH):
+        hasher.update(text[start : start + _TEXT_BLOCK_LENGTH].encode(errors="surrogatepass"))
+    return hasher.digest()
+
+
 def _hash_parts(
     value: Any,
     prefixes: tuple[str, ...],
@@ -354,7 +365,7 @@ def _hash_parts(
 
     def hash_value(item: Any, depth: int) -> bytes:
         if type(item) is str:
-            return xxhash.xxh3_128_digest(_remove_directories(item, prefixes).encode(errors="surrogatepass"), seed=1)
+            return _hash_text(_remove_directories(item, prefixes))
         if type(item) in number_types:
             return xxhash.xxh3_128_digest((hex(item) if type(item) is int else repr(item)).encode(), seed=2)
         if type(item) is bytes:

@@ -416,3 +416,10 @@ def test_installed_package_in_modules_is_shipped_with_its_changes(project, monke
     monkeypatch.syspath_prepend(project.directory / "site-packages")
     analysis = project.load_cell("import tuned\ntuned.configure(5)\ndef process(events): return tuned.SCALE")
     assert project.compute_outputs(analysis, modules=["tuned"]) == 15
+
+
+@pytest.mark.parametrize("index", [0, 65_535, 65_536, 199_999])
+def test_digest_of_a_long_text_depends_on_every_block(index):
+    text = "é\ud83dab" * 50_000
+    assert compute_digest(text) == compute_digest(text[:1] + text[1:])
+    assert compute_digest(text) != compute_digest(f"{text[:index]}x{text[index + 1 :]}")
