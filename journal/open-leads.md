@@ -31,4 +31,3 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | A poll for a view chooses it before the confirmation of leadership ends, so a trial's final view can need another poll of two round trips. | The code; [not measured](executor-start.md#the-fixed-cost-of-a-trial) |
-| The simulator's determinism test failed a few times around d7350990, where one sub-master's report differed. | It failed again with equal digests and other counts. Over 100 other processes and 420 repeated seeds, also with other collector thresholds, were equal. Probably the tree changed while the test ran, since it compares loaded code with new processes: a commit that only adds a count arrived in those minutes. |

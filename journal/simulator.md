@@ -108,3 +108,10 @@ Seed 53610 failed in the next 100,000, at cfeec5f, with another form of that fau
 while they delivered their outputs. While workers are attached and none offers a slot, the timeout is now at least 13 s, their drain
 timeout plus the silence timeout. Waiting indefinitely was rejected, since workers that an operator has drained look the same. Both
 rules infer a change of site, which `Capacity` should state. The repeat at bfaf182 was stopped after 55,000 seeds, without a failure.
+
+## An order that depended on the hash seed
+
+The determinism test failed now and then on different commits, and always passed when it was repeated on a later one. Our guesses were wrong: load, the garbage
+collector, and a tree that changed during the test. A failure in a fixed clone repeated in about half of all new processes, and never within one. The messages of two such runs
+first differed in the order of a site's storage roots: `Capacity` iterated over a set of a member's roots. That order reached a message only on some commits and seeds. With an
+ordered loop, 100 seeds are equal under six hash seeds. The earlier failures were not traced, so they may have had another cause.

@@ -58,7 +58,7 @@ class Capacity:
         self.slots_by_profile += Counter({member.profile: sign * member.slot_count})
         self.active_worker_count += sign * bool(member.slot_count)
         self.column_cache_bytes += sign * member.column_cache_bytes
-        for root in set(member.roots):
+        for root in dict.fromkeys(member.roots):
             if members := self.members_by_root[root]:
                 servers = select_servers(members.values())[:MAX_SERVERS_PER_ROOT]
                 self.servers_by_root[root] = [server.address for server in servers]
