@@ -164,7 +164,7 @@ To keep the disk busy during a cached file, an executor would have to hold 190 M
 | **Channels and their threads are kept** | 0.19, 0.20; 8.8, 8.7% |
 | The same files from a path | 0.02, 0.03; 2.6, 3.1% |
 
-The readers gain too (1.5 to 1.2), and the scan goes from 985 and 1,050 MB/s to 1,259 and 1,331, so the share hardly moves. **It misses 5% on such files.** A file costs the daemon 0.9 ms: two calls of a reader
+The readers gain too (1.5 to 1.2), and the scan goes from 985 and 1,050 MB/s to 1,259 and 1,331, so the share hardly moves. With 32 slots on an idle machine, where the start of 64 processes is part of a scan of 7 s, nothing changed: 11.4 to 11.8% before, and 10.7 to 12.2% after. **It misses 5% on such files.** A file costs the daemon 0.9 ms: two calls of a reader
 and three messages of the executor, of which waiting for and parsing frames is a third. Only a channel from the executor to the reader would remove that, for 6% of the CPU time of a query that computes nothing.
 
 Copying XRootD's bytes into a mapping that the reader keeps, instead of `pwrite`, lowered its cost from 1.03 and 1.06 ms per MB to 0.85 and 0.92 with one slot, and from 1.30 to 1.24 with three, where every reader maps

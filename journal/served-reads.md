@@ -39,10 +39,17 @@ That spares at most the second of two transfers, and was tested only as a unit.
 With the changes above and the scheduler's stable readers, traffic on 60 workers no longer collapsed behind a holder with 15% of a core: all 267 queries completed, against 169 of 270. These changes were not measured separately there.
 Queries that arrived while the caches were cold still took 30 to 58 s. In their first 60 s, each of the holder's chunks ran on 1.85 workers, weighted by its events.
 
-The holder now remembers who received each block range, and answers a caller that finds it slow with that worker's address. The holder has then opened the file and the caller verifies the checksums, so no check is lost.
-A referral can overtake the first transfer; the caller then returns to the holder.
+In commit ad732007, the holder remembered who had received each block range, and answered a caller that found it slow with that worker's address. The caller verified the blocks' checksums, and returned to the holder
+for what was missing.
 
-One machine did not reproduce that holder. With its disk throttled to 8 MB/s and four busy loops on its core, it sent 132 MB without referrals and 110 MB with them (one run each), but its own executors' reads dominated the times.
+| Test, one run each | Without referrals | With them |
+| --- | --- | --- |
+| One machine, with the holder's disk at 8 MB/s and four busy loops on its core: MB sent. Its own executors' reads dominated the times. | 132 | 110 |
+| The 60 workers: queries that arrived in the first 30 s | 8 to 58 s | 23 to 76 s |
+| The same: calls on the holder's files in those 30 s | 228 | 114 |
+
+**It showed no gain on the cluster, and was reverted.** That run also had a change of the scheduler, and lost another machine after 40 s, so it does not prove a loss. The holder's bytes were not recorded.
+A referral still waits in the holder's queue, and in the first 30 s only a fifth of the transfers were repetitions. The first copy of each file takes those 30 s in any case.
 
 ## Bytes through reader processes
 
@@ -60,7 +67,8 @@ One machine did not reproduce that holder. With its disk throttled to 8 MB/s and
 | Reader processes, with `pwrite` into the executor's buffer; two runs | 0.20, 0.21 | 0.76, 0.84 | 0.12, 0.12 | 0.96, 0.99 | 2.1 |
 | **Decrypted into a mapping that the reader keeps; records of 1 MiB; kept channels**; one run | 0.20 | 0.56 | 0.12 | 0.91 | 1.8 |
 
-**The daemon's share falls from 19% to 5%, but the sum is unchanged.** I had expected records that stay in the CPU's cache to lower it. In a sending reader, the copy from the page cache has 23%, AES-GCM 12%, the
+On an idle AMD EPYC VM, three alternating runs gave sums of 3.01 to 3.11 before and 2.97 to 3.33 after, and shares of 24 to 29% and 5.6 to 5.9%.
+**The daemon's share falls to a quarter, but the sum is unchanged.** I had expected records that stay in the CPU's cache to lower it. In a sending reader, the copy from the page cache has 23%, AES-GCM 12%, the
 kernel's TCP about 30% and Python 18%. Encrypting from a mapping of the file could save the first; it was not built, since a truncated file would kill a process that serves other reads too.
 
 A sending reader has the daemon's CPU priority. On the slow holder, niced processes got almost nothing.

@@ -193,7 +193,6 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             user_processes=user_processes,
             reader_forker=file_service.readers.fork_client,
             get_priority=lambda job_id: server.get_priority(job_id),
-            cache_address="" if pool_name or not config.column_cache_bytes else config.address,
             readable_paths=config.readable_paths,
             preloads_coffea=config.preload_coffea,
             defers_warm_up=bool(pool_name),

@@ -14,7 +14,7 @@ from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.model.message import Message
 from livehist.tasks import run_with_background
-from livehist.transport.interface import Network, Response
+from livehist.transport.interface import Network
 
 READ_TIMEOUT = 20.0
 SCAN_STEP_TIMEOUT = 3600.0
@@ -27,15 +27,14 @@ _NO_REQUESTER = Requester()
 
 async def request_read(
     network: Network, address: str, message: FileRead | CheckStamps, payload: Buffer, **options: Any
-) -> Response:
+) -> Buffer:
     """`options` are those of `Network.call`."""
-    call = network.call(address, message, [payload], timeout=READ_TIMEOUT, **options)
     try:
         if is_derived_root(message.root):
-            return await run_with_background(
-                call, _send_probes(network, address, ProbeFileService(), DERIVED_PROBE_TIMEOUT)
+            return await call_with_probes(
+                network, address, message, payload, ProbeFileService(), READ_TIMEOUT, DERIVED_PROBE_TIMEOUT, **options
             )
-        return await call
+        return (await network.call(address, message, [payload], timeout=READ_TIMEOUT, **options)).payload
     except ReadError:
         raise
     except LivehistError as error:
@@ -52,13 +51,13 @@ async def read_remote_ranges(
     requester: Requester = _NO_REQUESTER,
 ) -> Buffer:
     """Return the concatenation of the (offset, size) `ranges` of `file` under the storage root named `root`."""
-    return (await request_read(network, address, ReadRanges(root, file, requester), encode(ranges))).payload
+    return await request_read(network, address, ReadRanges(root, file, requester), encode(ranges))
 
 
 async def read_remote_index(
     network: Network, address: str, root: str, file: FileRecord, prediction: ColumnPrediction
 ) -> list[Buffer]:
-    return unpack_buffers((await request_read(network, address, ReadIndex(root, file, prediction), b"")).payload)
+    return unpack_buffers(await request_read(network, address, ReadIndex(root, file, prediction), b""))
 
 
 async def call_with_probes(
@@ -69,16 +68,17 @@ async def call_with_probes(
     probe: Message,
     timeout: float = SCAN_STEP_TIMEOUT,
     probe_timeout: float = PROBE_TIMEOUT,
+    **options: Any,
 ) -> Buffer:
     """Return the response's payload of a call that may take minutes. Raise `UnavailableError` once `probe` fails."""
-    call = network.call(address, message, [payload], timeout=timeout)
-    return (await run_with_background(call, _send_probes(network, address, probe, probe_timeout))).payload
 
+    async def send_probes() -> None:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL)
+            await network.call(address, probe, timeout=probe_timeout)
 
-async def _send_probes(network: Network, address: str, probe: Message, timeout: float) -> None:
-    while True:
-        await asyncio.sleep(PROBE_INTERVAL)
-        await network.call(address, probe, timeout=timeout)
+    call = network.call(address, message, [payload], timeout=timeout, **options)
+    return (await run_with_background(call, send_probes())).payload
 
 
 async def fetch_url_index(

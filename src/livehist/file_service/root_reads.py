@@ -27,14 +27,12 @@ from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.read_queue import Permit, ReadQueue
 from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.recent_scans import read_root_stamps
-from livehist.file_service.referrals import RecipientTable
 from livehist.file_service.remote import READ_TIMEOUT
 from livehist.file_service.user_processes import UserProcesses, UserSession
 from livehist.file_service.user_reads import serve_user_read
-from livehist.model.catalog_messages import FileRead, ReadBlocks, ReadIndex, ReadRanges, Referrals, StreamExtents
-from livehist.model.codec import Buffer, count_bytes, decode, encode
-from livehist.model.files import FileRecord, StorageRoot, is_url
-from livehist.model.message import Done
+from livehist.model.catalog_messages import FileRead, ReadBlocks, ReadIndex, ReadRanges, StreamExtents
+from livehist.model.codec import Buffer, count_bytes, decode
+from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.system import hung_paths
 from livehist.transport.handover import ExternalPayload, Handover
 from livehist.transport.interface import Reply
@@ -44,12 +42,12 @@ MAX_REMEMBERED_STAMPS = 8192
 _NO_INDEX = b"".join(pack_buffers([b""]))
 
 
-def _attach_permit(permit: Permit, reply: Reply) -> Reply:
-    """`permit` lasts until the transport drops the first buffer of the payload."""
-    permit.reserve_bytes(count_bytes(buffers := reply.payload))
+def _build_reply(permit: Permit, buffers: list[Buffer]) -> Reply:
+    """`permit` lasts until the transport drops the first of `buffers`."""
+    permit.reserve_bytes(count_bytes(buffers))
     first = np.frombuffer(buffers[0] if buffers else b"", np.uint8)  # Unlike bytes, it supports weak references.
     weakref.finalize(first, id, permit)
-    return Reply(reply.message, [first.data, *buffers[1:]], is_urgent=True)
+    return Reply(payload=[first.data, *buffers[1:]], is_urgent=True)
 
 
 class RootReads:
@@ -70,7 +68,6 @@ class RootReads:
         self._index_requests = index_requests
         self._column_cache = column_cache
         self._user_processes = user_processes
-        self._recipients = RecipientTable()
         self._stamps = LRUCache[tuple[str, bytes], bytes](MAX_REMEMBERED_STAMPS)  # Of the last read paths.
 
     async def serve_read(self, message: FileRead, payload: Buffer) -> Reply:
@@ -82,13 +79,14 @@ class RootReads:
             serve = functools.partial(self._serve_user_read, message, payload)
         elif isinstance(message, ReadRanges):
             check_request_size(ranges := decode(payload, list[tuple[int, int]]))
-            serve = functools.partial(
-                self._read_file, message.file, lambda source: Reply(payload=[source.read_concatenation(ranges)])
-            )
+            serve = functools.partial(self._read_file, message.file, lambda source: [source.read_concatenation(ranges)])
         elif isinstance(message, ReadBlocks):
             check_request_size(list_byte_ranges(block_ranges := decode(payload, list[BlockRange])))
-            read = functools.partial(self._build_blocks_reply, message=message, block_ranges=block_ranges)
-            serve = functools.partial(self._read_file, message.file, read)
+            serve = functools.partial(
+                self._read_file,
+                message.file,
+                lambda source: pack_buffers(self._read_blocks(source, message.file, block_ranges)),
+            )
         elif 0 <= message.prediction.start <= message.prediction.stop:
             serve = functools.partial(self._serve_index, message)
         else:
@@ -141,8 +139,7 @@ class RootReads:
         self, message: ReadRanges | ReadBlocks | ReadIndex, payload: Buffer, permit: Permit
     ) -> Reply:
         session = UserSession.open(self._user_processes, message.requester)
-        parts = await serve_user_read(session, self._index_requests, self._root, message, payload)
-        return _attach_permit(permit, Reply(payload=parts))
+        return _build_reply(permit, await serve_user_read(session, self._index_requests, self._root, message, payload))
 
     def _read_blocks(self, source: FileSource, file: FileRecord, block_ranges: list[BlockRange]) -> list[Buffer]:
         """A block range that this node has transcoded is sent in that form, which spares the caller its decompression.
@@ -157,33 +154,20 @@ class RootReads:
         stored = iter(source.read_blocks(missing_ranges))
         return [next(stored) if entry is None else entry for entry in cached]
 
-    def _build_blocks_reply(
-        self, source: FileSource, message: ReadBlocks | ReadIndex, block_ranges: list[BlockRange], *first: Buffer
-    ) -> Reply:
-        referred = self._recipients.refer_ranges(message.file, block_ranges, message.recipient)
-        entries = iter(self._read_blocks(source, message.file, [item for item in block_ranges if item not in referred]))
-        payload = pack_buffers([*first, *(b"" if item in referred else next(entries) for item in block_ranges)])
-        items = {
-            index: (referred[item], encode(item))
-            for index, item in enumerate(block_ranges, len(first))
-            if item in referred
-        }
-        return Reply(Referrals(items) if items else Done(), payload)
+    def _read_index(self, source: FileSource, file: FileRecord, prediction: ColumnPrediction) -> list[Buffer]:
+        if (index := source.identity.file_index) is None:
+            return [_NO_INDEX]
+        return pack_buffers([source.identity.index, *self._read_blocks(source, file, plan_prefetch(index, prediction))])
 
     async def _serve_index(self, message: ReadIndex, permit: Permit) -> Reply:
-        def read(source: FileSource) -> Reply:
-            if (index := source.identity.file_index) is None:
-                return Reply(payload=[_NO_INDEX])
-            block_ranges = plan_prefetch(index, message.prediction)
-            return self._build_blocks_reply(source, message, block_ranges, source.identity.index)
-
+        read = functools.partial(self._read_index, file=message.file, prediction=message.prediction)
         if (reply := await self._read_file(message.file, read, permit)).payload != [_NO_INDEX]:
             return reply
         await self._index_requests.request_index(self._root, message.file)
         return await self._read_file(message.file, read, permit)
 
-    async def _read_file(self, file: FileRecord, read: Callable[[FileSource], Reply], permit: Permit) -> Reply:
-        def read_source() -> tuple[Reply, bytes]:
+    async def _read_file(self, file: FileRecord, read: Callable[[FileSource], list[Buffer]], permit: Permit) -> Reply:
+        def read_source() -> tuple[list[Buffer], bytes]:
             location = resolve_location(self._root.location, file.name)
             with contextlib.closing(open_source(location, file, self._root.index_directory)) as source:
                 return read(source), source.handle.stamp
@@ -191,8 +175,8 @@ class RootReads:
         try:
             with self._watch_file(file.name):
                 async with asyncio.timeout(READ_TIMEOUT):  # The caller of a deferred reply has none.
-                    reply, stamp = await self.queue.run_call(read_source)
+                    buffers, stamp = await self.queue.run_call(read_source)
         except TimeoutError:
             raise ReadError(f"the read of {file.name} has not ended within {READ_TIMEOUT:g} s") from None
         self._stamps[file.name, file.content_key] = stamp
-        return _attach_permit(permit, reply)
+        return _build_reply(permit, buffers)

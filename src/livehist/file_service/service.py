@@ -11,14 +11,12 @@ from msgspec.structs import replace
 from livehist.errors import AuthenticationError, InvalidRequestError, ReadError, RegistrationError
 from livehist.events.backends.credentials import allow_bearer_token
 from livehist.events.cache.column_cache import ColumnCache
-from livehist.events.index.block_ranges import BlockRange
 from livehist.events.index.store import keep_more_indexes
 from livehist.file_service.index_mirror import load_stored_index
 from livehist.file_service.index_requests import IndexRequests
 from livehist.file_service.patterns import normalize_pattern
 from livehist.file_service.reader_pool import ReaderPool
 from livehist.file_service.recent_scans import RecentScans, read_root_stamps, sum_stamps
-from livehist.file_service.referrals import load_cached_blocks
 from livehist.file_service.root_reads import RootReads
 from livehist.file_service.scanner_pool import DescribeTask, ListTask, ScannerPool, TaskResult
 from livehist.file_service.url_scanner import UrlPolicy, UrlScanner
@@ -36,7 +34,6 @@ from livehist.model.catalog_messages import (
     Outage,
     ProbeFileService,
     ReadBlocks,
-    ReadCachedBlocks,
     ReadIndex,
     ReadRanges,
     ScanDepth,
@@ -84,7 +81,7 @@ class FileService:
                 allow_bearer_token(root.location)
         root_paths = [path for root in storage_roots for path in root.list_local_paths()]
         self._url_scanner = UrlScanner(process_count, hidden_paths, root_paths, url_policy)
-        self._column_cache = column_cache = column_cache or ColumnCache(slot_count=0)
+        column_cache = column_cache or ColumnCache(slot_count=0)
         self._reads = {
             root.name: RootReads(root, process_count, self.readers, self.index_requests, column_cache, user_processes)
             for root in storage_roots
@@ -114,10 +111,6 @@ class FileService:
                 return Reply(CurrentCredential(await self._user_processes.credentials.get_credential(requester)))
             case ReadRanges() | ReadBlocks() | ReadIndex() | StreamExtents() as read:
                 return await self._reads[self._get_root(read.root).name].serve_read(read, request.payload)
-            case ReadCachedBlocks(file):
-                block_ranges = decode(request.payload, list[BlockRange])
-                parts = await asyncio.to_thread(load_cached_blocks, self._column_cache, file, block_ranges)
-                return Reply(payload=parts, is_urgent=True)
             case CheckStamps(root):
                 keys = decode(request.payload, list[tuple[str, bytes]])
                 return Reply(payload=[await self._reads[self._get_root(root).name].check_stamps(keys)])

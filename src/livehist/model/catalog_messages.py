@@ -134,53 +134,23 @@ class ReadRanges(Message):
     priority: float = 1.0
 
 
-class Recipient(Struct, frozen=True, array_like=True):
-    """A worker that caches the blocks which it receives. `address` is empty unless other workers can call it.
-
-    With `accepts_referrals`, a block range that another worker has received is answered with that worker's address.
-    """
-
-    address: str = ""
-    accepts_referrals: bool = False
-
-
 class ReadBlocks(Message):
-    """To a file service. The payload is an encoded list of `BlockRange`; the response packs a cache entry for each.
-
-    An entry is empty if its block range is referred to another worker. The response's message then is `Referrals`.
-    """
+    """To a file service. The payload is an encoded list of `BlockRange`; the response packs a cache entry for each."""
 
     root: str
     file: FileRecord
     requester: Requester = Requester()
     priority: float = 1.0
-    recipient: Recipient = Recipient()
 
 
 class ReadIndex(Message):
-    """To a file service. The response packs the basket index, or no bytes, and then is as for `ReadBlocks`.
-
-    The block ranges are those of `plan_prefetch`.
-    """
+    """To a file service. The response packs the basket index, or no bytes, and the entries of `plan_prefetch`."""
 
     root: str
     file: FileRecord
     prediction: ColumnPrediction
     requester: Requester = Requester()
     priority: float = 1.0
-    recipient: Recipient = Recipient()
-
-
-class Referrals(Message):
-    """By the index of its empty buffer: a worker that has probably cached it, and its encoded `BlockRange`."""
-
-    source_by_index: dict[int, tuple[str, bytes]]
-
-
-class ReadCachedBlocks(Message):
-    """Like `ReadBlocks`, from a worker's column cache alone. The entry of a block range that it lacks is empty."""
-
-    file: FileRecord
 
 
 class StreamExtents(Message):

@@ -322,42 +322,6 @@ def test_concurrent_jobs_share_a_fetch_unless_one_is_more_urgent(worker, monkeyp
     assert read_blocks.call_count == expected_count
 
 
-@pytest.mark.parametrize("write_file", [write_ttree, write_lzma, write_parquet])
-@pytest.mark.parametrize("peer_state", ["cached", "evicted", "corrupt", "down", "fast root"])
-def test_second_reader_of_a_slow_root_gets_its_blocks_from_the_first(worker, monkeypatch, write_file, peer_state):
-    async def route_call(address, message, payload, **options):
-        if address == "peer":
-            return await call_holder(address, message, payload, **options)
-        assert address == "first"
-        if peer_state == "down":
-            raise UnavailableError("the link is down")
-        response = await peer.call(address, message, payload, **options)
-        response.payload[-1] ^= peer_state == "corrupt" and write_file is not write_lzma
-        return response
-
-    def count_ranges(reads, source, file, block_ranges):
-        sent_ranges.extend(block_ranges)
-        return read_blocks(reads, source, file, block_ranges)
-
-    def start_reader(address, cache):
-        worker.runner.run(worker.service.close())
-        worker.service = ReadService({}, worker.network, None, 1, cache, own_address=address)
-
-    monkeypatch.setattr(served_roots.ServedRoot, "is_slow", peer_state != "fast root")
-    start_reader("first", worker.cache)
-    worker.check_columns(file := worker.add_file(write_file, "remote"))
-    start_reader("second", None)
-    sent_ranges, call_holder, read_blocks = [], worker.network.call, RootReads._read_blocks
-    monkeypatch.setattr(worker.network, "call", route_call)
-    monkeypatch.setattr(RootReads, "_read_blocks", count_ranges)
-    with contextlib.closing(
-        FileService([], 1, column_cache=None if peer_state == "evicted" else worker.cache)
-    ) as service:
-        peer = ServiceNetwork(service)
-        worker.check_columns(file, "next")
-    assert (not sent_ranges) == (peer_state == "cached" or (peer_state, write_file) == ("corrupt", write_lzma))
-
-
 @pytest.mark.parametrize("is_slow", [False, True])
 def test_large_job_caches_small_chunks_of_a_slow_root(worker, monkeypatch, is_slow):
     monkeypatch.setattr(cache_policy, "MAX_ADMITTED_BYTES", 0)

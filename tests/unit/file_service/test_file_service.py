@@ -91,7 +91,7 @@ def test_index_and_predicted_blocks_take_one_call(network, file, tmp_path):
     assert len(block_ranges) == 2  # Muon_pt and its counter
     assert entries == [read_ranges(network, file, block_range.ranges) for block_range in block_ranges]
     call = remote.request_read(network, "server:1", ReadBlocks("disk", file), encode(block_ranges))
-    assert entries == unpack_buffers(asyncio.run(call).payload)
+    assert entries == unpack_buffers(asyncio.run(call))
     assert read_index(ColumnPrediction(names, 0, 101)) == [index]
     with pytest.raises(ReadError, match="unexpected request"):
         read_index(ColumnPrediction(names, 20, 10))

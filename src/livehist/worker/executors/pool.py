@@ -123,7 +123,6 @@ class ExecutorPool:
         user_processes: UserProcesses | None = None,
         reader_forker: Forker | None = None,
         get_priority: Callable[[str], float] = lambda job_id: 1.0,
-        cache_address: str = "",
         derived_storage: DerivedStorage | None = None,
         root_directory: RootDirectory | None = None,
         environment_store: EnvironmentStore | None = None,
@@ -150,7 +149,6 @@ class ExecutorPool:
             user_processes,
             reader_forker,
             get_priority,
-            cache_address,
         )
         self.read_times = self._reads.read_times
         self._friend_reader = FriendReader(self._reads, self._roots, root_directory)

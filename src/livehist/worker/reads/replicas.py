@@ -18,24 +18,14 @@ from livehist.events.index.block_ranges import (
 )
 from livehist.executor.file_reader import CopyFileRanges, OpenFile, ReadFileIndex, ReadFileRanges, ReceiveExtents
 from livehist.file_service.reader_pool import ReaderPool
-from livehist.file_service.referrals import read_referred_blocks
 from livehist.file_service.remote import fetch_url_index, request_read
 from livehist.file_service.user_processes import UserSession
-from livehist.model.catalog_messages import (
-    FileRead,
-    ReadBlocks,
-    ReadIndex,
-    ReadRanges,
-    Recipient,
-    Referrals,
-    StreamExtents,
-)
-from livehist.model.codec import Buffer, decode, encode
+from livehist.model.catalog_messages import FileRead, ReadBlocks, ReadIndex, ReadRanges, StreamExtents
+from livehist.model.codec import Buffer, encode
 from livehist.model.credentials import Requester
 from livehist.model.files import ColumnPrediction, FileRecord
 from livehist.scheduling.transfer_cost import ReadTimes
 from livehist.transport.handover import Handover
-from livehist.transport.interface import Response
 from livehist.worker.executors.interface import FetchArtifacts
 from livehist.worker.reads.served_roots import ServedRoot, classify_priority
 from livehist.worker.reads.shared_reads import Destination
@@ -57,34 +47,16 @@ class ServedReplica:
 
     async def read_index(self, prediction: ColumnPrediction) -> list[Buffer]:
         """Return the encoded index or no bytes, and then an entry for each block range of `plan_prefetch`."""
-        recipient = Recipient(self.root.own_address, self.root.is_slow)
-        message = ReadIndex(self.root.name, self.file, prediction, self.requester, self.priority, recipient)
-        return await self._follow_referrals(await self._request_read(message, b""))
+        message = ReadIndex(self.root.name, self.file, prediction, self.requester, self.priority)
+        return unpack_buffers(await self._request_read(message, b""))
 
-    async def read_blocks(self, block_ranges: list[BlockRange], accepts_referrals: bool = True) -> list[Buffer]:
-        recipient = Recipient(self.root.own_address, accepts_referrals and self.root.is_slow)
-        message = ReadBlocks(self.root.name, self.file, self.requester, self.priority, recipient)
-        return await self._follow_referrals(await self._request_read(message, encode(block_ranges)))
+    async def read_blocks(self, block_ranges: list[BlockRange]) -> list[Buffer]:
+        message = ReadBlocks(self.root.name, self.file, self.requester, self.priority)
+        return unpack_buffers(await self._request_read(message, encode(block_ranges)))
 
     async def read_ranges(self, ranges: list[ByteRange]) -> Buffer:
         message = ReadRanges(self.root.name, self.file, self.requester, self.priority)
-        return (await self._request_read(message, encode(ranges))).payload
-
-    async def _follow_referrals(self, response: Response) -> list[Buffer]:
-        """Return the buffers of `response`, with the referred ones from other workers or else from the server."""
-        buffers = unpack_buffers(response.payload)
-        if not isinstance(response.message, Referrals):
-            return buffers
-        range_by_index = {
-            index: decode(item[1], BlockRange) for index, item in response.message.source_by_index.items()
-        }
-        address_by_range = {range_by_index[index]: item[0] for index, item in response.message.source_by_index.items()}
-        entries = await read_referred_blocks(self.root.network, self.file, address_by_range)
-        if missing_ranges := [item for item in address_by_range if item not in entries]:
-            entries |= zip(missing_ranges, await self.read_blocks(missing_ranges, accepts_referrals=False), strict=True)
-        return [
-            entries[range_by_index[index]] if index in range_by_index else item for index, item in enumerate(buffers)
-        ]
+        return await self._request_read(message, encode(ranges))
 
     async def copy_ranges(self, extents: bytes, destination: Destination) -> None:
         async def receive_extents(handover: Handover) -> bytes:
@@ -117,16 +89,14 @@ class ServedReplica:
         message = StreamExtents(self.root.name, self.file, self.requester, self.priority)
         await self._request_read(message, extents, byte_count, receive_externally=receive_extents)
 
-    async def _request_read(
-        self, message: FileRead, payload: Buffer, byte_count: int = 0, **options: object
-    ) -> Response:
+    async def _request_read(self, message: FileRead, payload: Buffer, byte_count: int = 0, **options: object) -> Buffer:
         async with self.root.call_limits[classify_priority(self.priority)]:
             started_at = time.monotonic()
-            response = await request_read(self.root.network, self.address, message, payload, **options)
-        byte_count, seconds = byte_count or len(response.payload), time.monotonic() - started_at
+            content = await request_read(self.root.network, self.address, message, payload, **options)
+        byte_count, seconds = byte_count or len(content), time.monotonic() - started_at
         self.read_times.record_read(byte_count, seconds)
         self.root.record_read(self.file, byte_count, seconds)
-        return response
+        return content
 
 
 @dataclass

@@ -29,8 +29,7 @@ def classify_priority(priority: float) -> int:
 
 
 class ServedRoot:
-    def __init__(self, name: str, network: Network, slot_count: int, own_address: str = "") -> None:
-        self.own_address = own_address
+    def __init__(self, name: str, network: Network, slot_count: int) -> None:
         self.name = name
         self.network = network
         self.call_limits = defaultdict[int, asyncio.Semaphore](  # By priority class.
@@ -63,7 +62,7 @@ class ServedRoot:
                 stale_keys = (item for item in reversed(self._recent_keys) if self._check_times.get(item, 0.0) < since)
                 keys = list(dict.fromkeys([key, *itertools.islice(stale_keys, MAX_CHECKED_FILE_COUNT - 1)]))
                 started_at = time.monotonic()
-                results = (await request_read(self.network, address, CheckStamps(self.name), encode(keys))).payload
+                results = await request_read(self.network, address, CheckStamps(self.name), encode(keys))
                 self._supports_checks = bool(results)
                 self._check_times.update(dict.fromkeys(itertools.compress(keys, results), started_at))
             return self._check_times.get(key, -math.inf) >= since

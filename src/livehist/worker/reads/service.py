@@ -108,9 +108,7 @@ class ReadService:
         user_processes: UserProcesses | None = None,
         reader_forker: Forker | None = None,
         get_priority: Callable[[str], float] = lambda job_id: 1.0,
-        own_address: str = "",
     ) -> None:
-        self._own_address = own_address
         self._get_priority = get_priority
         self._slot_count = slot_count
         self._user_processes = user_processes
@@ -305,7 +303,7 @@ class ReadService:
             )
         assert self._network is not None
         if (name := chunk.file.replicas[0]) not in self._served_roots:
-            self._served_roots[name] = ServedRoot(name, self._network, self._slot_count, self._own_address)
+            self._served_roots[name] = ServedRoot(name, self._network, self._slot_count)
         return ServedReplica(
             self._first_seen_times.setdefault(job.id, time.monotonic()),
             chunk.file,
