@@ -107,3 +107,9 @@ order sufficed: all workers' last chunks end within two chunks' time of each oth
 - The cost of a transfer is a constant, 20 ns per byte, measured on one-core machines. Where sending is much cheaper, neighbors could
   relieve a slow worker of unreplicated files, and they no longer try unless its executor stalls.
 - Rates are per job. A new job learns a slow worker's rate within its first chunk.
+
+## Closed groups
+
+The full-size benchmark's replicas form groups of six workers, and on its machines sending a chunk costs a holder more than processing it. No schedule then ends before the slowest group has processed its own files.
+With that layout on 60 virtual workers whose speeds have a sigma of 0.3, this bound is 1.17, 1.20 and 1.25 times the ideal time in three seeds, and the query takes 1.08 to 1.09 times the bound.
+A tail of 1.15 thus needs replicas that link the groups, or cheaper transfers, and not another schedule.

@@ -92,3 +92,7 @@ and every arrival suspended its runs. The longest-starved job now competes with 
 | **And for at most 1.5 s of the cluster per finished chunk** | Not repeated | 5.9, 6.4 s |
 
 Trials in open traffic were unchanged.
+
+## All of these on 480 virtual workers
+
+With first connections of 0.4 s and one seed, two edits of the scan took 2.00 and 1.75 s before, and 1.44 and 1.52 s after. `combinatorics` took 14.2, 14.0 and 11.6 s, and now 12.8, 9.3 and 9.4 s.
