@@ -75,3 +75,8 @@ Time over the ideal in virtual time, two seeds, with two servers per site and tw
 | The same, for 3 s instead of 60 s | 1.14, 1.15 | 1.15, 1.16 | 1.18, 1.18 | 1.29, 1.22 | 1.16, 1.17 | 2.96, 2.75 |
 
 The first stays. The others gain up to 9% with one slow server, and lose 18 to 37% if all are saturated: slots then pile up at one server after the other, so each seems slow in turn.
+
+## Costly chunks and one reader per file
+
+With one reader per file, a costly file's subchunks could reach only one partner on a busy site. Chunks that repay a miss may now go to the others, unless their root is congested. The median of a burst of six `combinatorics`
+on 60 virtual workers, averaged over eight seeds, was 13.0 s before either change, 12.8 s with one reader and 12.4 s now. Single seeds differ by more.

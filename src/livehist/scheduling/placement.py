@@ -248,6 +248,14 @@ class Placement:
         ):
             chunks_by_partner = self._divide_among_partners(source.planned)
             yield from ((item, chunks) for item in partners if (chunks := chunks_by_partner.get(item)))
+            # Another partner misses its cache, which a chunk must be costly enough to repay.
+            min_factor = (
+                constants.MIN_COMPUTE_TO_TRANSFER_RATIO * self._link_seconds_per_weight / self._seconds_per_weight
+            )
+            if costly := self._job.table.select_costly(
+                (source.planned & partners[0].nearby) - self._job.congested, min_factor
+            ):
+                yield partners[0], costly
         elif partners:
             yield partners[0], source.planned & partners[0].nearby
 
