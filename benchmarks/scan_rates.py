@@ -17,6 +17,7 @@ import psutil
 import uproot
 
 import livehist
+from benchmarks.fault_injection import enable_disk_emulation, throttle_disk
 from benchmarks.full_size.analysis import compute_checksums
 from benchmarks.full_size.data import DATASET, link_files, write_sources
 from tests.storage_servers import XrootdServer
@@ -67,13 +68,14 @@ def measure_cpu_seconds(cluster):
     return times
 
 
-def time_scan(location, is_served, shape, slot_count, expected):
+def time_scan(location, is_served, shape, slot_count, expected, disk):
     sites = {"storage": location, "compute": None} if is_served else {"compute": location}
     with livehist.LocalCluster(sites, {"compute": 1}, slot_count, None, 0, 0, tls=True) as cluster:
         client = cluster.connect()
         client.register_dataset(DATASET, f"{DATASET}/*.root", allow_duplicates=True)
         before, started_at = measure_cpu_seconds(cluster), time.monotonic()
-        view = client.submit(build_analysis(NAMES[shape]), DATASET).result()
+        with disk:
+            view = client.submit(build_analysis(NAMES[shape]), DATASET).result()
         seconds, cpu_seconds = time.monotonic() - started_at, measure_cpu_seconds(cluster) - before
         cpu_seconds["executors"] = view.info.usage.cpu_seconds  # Those that have ended are in no process's total.
     if view.outputs != expected:
@@ -88,7 +90,10 @@ def main():
     parser.add_argument("--sources", nargs="+", choices=["path", "xrootd", "node"], default=["path", "xrootd", "node"])
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--files", type=int, default=8)
+    parser.add_argument("--disk-mib-s", type=float, help="emulate a disk of this rate for the sources path and node")
     arguments = parser.parse_args()
+    if arguments.disk_mib_s:
+        enable_disk_emulation()
     source, file_sum = prepare_source(arguments.directory.resolve() / "sources", arguments.shape)
     with uproot.open(source) as file:
         megabytes = (
@@ -101,7 +106,9 @@ def main():
         link_files(server.directory, [source], 0, 1, arguments.files)
         for name in arguments.sources:
             location, expected = server.url if name == "xrootd" else server.directory, arguments.files * file_sum
-            seconds, cpu_seconds = time_scan(location, name == "node", arguments.shape, arguments.slots, expected)
+            rate = arguments.disk_mib_s
+            disk = throttle_disk(server.directory / DATASET, rate * 2**20) if rate else contextlib.nullcontext()
+            seconds, cpu_seconds = time_scan(location, name == "node", arguments.shape, arguments.slots, expected, disk)
             costs = ", ".join(f"{kind} {1e3 * value / megabytes:.2f}" for kind, value in sorted(cpu_seconds.items()))
             share = cpu_seconds["daemon"] / cpu_seconds.total()
             print(f"{name}: {megabytes / seconds:.0f} MB/s; CPU ms per MB: {costs}; daemon {share:.1%}", flush=True)
