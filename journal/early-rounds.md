@@ -45,6 +45,19 @@ and it passes the sum on. For the same reason a group's only member now sends th
 The virtual model shows little of the gain, since its workers have constant speeds and its partials no parts: 5.73 against 5.83 s on 360 workers, over four seeds, and 5.99 s with three last workers instead of six.
 With ten workers per site the rule seldom applies, because it needs seven finished workers after the leader has declared that the job is draining.
 
+## On 480 workers
+
+Four queries at c03f213a, with this session's other changes and on other machines than the earlier runs, so the gain is not that of the round alone. The times count from the leader's event "all chunks processed",
+which follows the last chunk's end by about 0.1 s.
+
+| | Before | Now | Target |
+| --- | --- | --- | --- |
+| To the last batch | 1.3 to 2.2 s | 0.66, 0.87, 0.79, 0.83 s | |
+| To the client | 1.9 to 2.5 s | 1.14, 1.26, 1.20, 1.14 s | 1.5 s |
+| The whole query | 7.5 to 10 s | 7.07, 5.82, 6.11, 6.72 s | 4.5 s |
+
+The chunks ended after 4.6 to 5.9 s, so no change to the merge can meet 4.5 s. On one core, a chunk of 40,000 events takes 29 ms for its 100 fills, of which about 8 ms are Python's overhead per call, and 6 ms for its exact sum.
+
 ## The leader's last commit
 
 With 12 workers at six sites and 50 histograms of 20 MB in all, the commit followed the last batch by 0.28 s on a quiet 32-core machine. The merge process began to decode when the last site announced its batch, and the
