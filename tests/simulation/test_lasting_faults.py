@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
 from collections import defaultdict
@@ -14,13 +15,17 @@ from livehist.master.leader import Leader
 from livehist.master.machine import MIN_LOG_TIMEOUT_SECONDS, MasterMachine
 from livehist.master.queries import committer
 from livehist.master.queries.runner import QueryRunner
+from livehist.master.server import MasterServer
 from livehist.model.queries import ChunkFailure, FailureKind, Status
+from livehist.storage.etcd.hang_detector import MIN_IDLE_SAMPLE_COUNT, SAMPLE_SECONDS
 from tests.simulation.checker import Checker
 from tests.simulation.cluster import get_parent
 from tests.simulation.executors import SimulatedExecutors
 from tests.simulation.scripted import CHUNK_COUNT, FAULT_SECONDS, compute_outcome, run_script
 
 UNREPLICATED = (("s0-root",), ("s1-root",))
+
+FAILOVER_DELAYS = (1.5, 1.75, 2.0, 2.25, 2.5, 2.75, 3.0)  # They span the interval between two views.
 
 
 @pytest.mark.parametrize(("source", "target"), [("m0", "s1"), ("s1", "m0"), ("s1", "s1w0"), ("s1w0", "s1")])
@@ -327,19 +332,39 @@ def test_cancellation_replaces_a_stop(monkeypatch, has_stopped):
     run_script(monkeypatch, stop_and_cancel, fixed_bytes=20_000_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-views_apart_under_faults.md")
-def test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover(monkeypatch):
+def measure_failover_gap(monkeypatch, delay, has_hang_detector):
+    """Return the longest gap between the views of a 20 MB result if the leader pauses `delay` s after the second."""
+
+    async def record_transaction(conditions, writes):
+        transactions.append((conditions, writes))
+
     async def pause_leader(script):
         await script.wait_until(lambda: len(script.history.commits) == 3, 20)
-        await asyncio.sleep(2.5)
+        await asyncio.sleep(delay)
         (host := script.cluster.list_leaders()[0]).process.pause()
         host.disturbed_until = script.world.kernel.now + 8
-        await asyncio.sleep(8)
+        await asyncio.sleep(detection_seconds := (MIN_IDLE_SAMPLE_COUNT + 2) * SAMPLE_SECONDS)
+        if has_hang_detector:
+            conditions, writes = transactions[-1]
+            assert conditions.items() <= script.cluster._metadata_entries.items()
+            script.cluster._metadata_entries.update(writes)
+        await asyncio.sleep(8 - detection_seconds)
         host.process.resume()
         gaps.extend(second.time - first.time for first, second in itertools.pairwise(script.history.commits[1:]))
 
-    gaps, options = [], {"unavailable_timeout": 60}
+    gaps, transactions, options = [], [], {"unavailable_timeout": 60}
     monkeypatch.setattr("tests.simulation.scripted.CHUNK_COUNT", 240)
+    server_type = functools.partial(MasterServer, run_hang_detector=record_transaction)
+    monkeypatch.setattr("tests.simulation.cluster.MasterServer", server_type)
     if error := compute_outcome(monkeypatch, pause_leader, 3, fixed_bytes=20_000_000, options=options).error:
         raise RuntimeError(error)
-    assert max(gaps) < 5
+    return max(gaps)
+
+
+def test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover(monkeypatch):
+    assert max(measure_failover_gap(monkeypatch, delay, has_hang_detector=True) for delay in FAILOVER_DELAYS) < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-views_apart_under_faults.md")
+def test_views_are_at_most_five_seconds_apart_if_the_leader_keeps_its_whole_lease(monkeypatch):
+    assert max(measure_failover_gap(monkeypatch, delay, has_hang_detector=False) for delay in FAILOVER_DELAYS) < 5

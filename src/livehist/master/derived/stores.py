@@ -63,8 +63,8 @@ class SiteStores:
     async def copy_file(self, file: FileRecord, source_root: str, target_root: str, user: str, is_urgent: bool) -> None:
         site = self._get_site(source_root)
         address = site.capacity.servers_by_root[source_root][0]
-        request = CopyFile(replace(file, replicas=(source_root,)), address, user, MAX_CROSS_SITE_COPIES)
         max_count = MAX_CONCURRENT_CALLS if site is self._get_site(target_root) else MAX_CROSS_SITE_COPIES
+        request = CopyFile(replace(file, replicas=(source_root,)), address, user, max_count)
         await self.call_store(target_root, request, is_urgent, max_count)
 
     async def duplicate_files(self, root: str, file_by_new_name: dict[str, FileRecord], user: str) -> None:
