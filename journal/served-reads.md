@@ -71,6 +71,9 @@ On an idle AMD EPYC VM, three alternating runs gave sums of 3.01 to 3.11 before 
 **The daemon's share falls to a quarter, but the sum is unchanged.** I had expected records that stay in the CPU's cache to lower it. In a sending reader, the copy from the page cache has 23%, AES-GCM 12%, the
 kernel's TCP about 30% and Python 18%. Encrypting from a mapping of the file could save the first; it was not built, since a truncated file would kill a process that serves other reads too.
 
+A sub-master first started its readers' fork server at the first such read, which added 0.3 s to a first query. It now starts at the first request for an index. A scan of 100 small files from a sub-master then took
+1.06 to 1.32 s against 1.09 to 1.21 before, and its cached rerun 0.55 to 0.59 s against 0.58 to 0.61 (four alternating runs).
+
 A sending reader has the daemon's CPU priority. On the slow holder, niced processes got almost nothing.
 
 Bytes for a column cache still pass through the daemons, as a URL's do: the cache is theirs.

@@ -32,6 +32,7 @@ from livehist.file_service.user_processes import UserProcesses, UserSession
 from livehist.file_service.user_reads import serve_user_read
 from livehist.model.catalog_messages import FileRead, ReadBlocks, ReadIndex, ReadRanges, StreamExtents
 from livehist.model.codec import Buffer, count_bytes, decode
+from livehist.model.derived import is_derived_root
 from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot, is_url
 from livehist.system import hung_paths
 from livehist.transport.handover import ExternalPayload, Handover
@@ -88,6 +89,8 @@ class RootReads:
                 lambda source: pack_buffers(self._read_blocks(source, message.file, block_ranges)),
             )
         elif 0 <= message.prediction.start <= message.prediction.stop:
+            if not is_derived_root(self._root.name):  # A scan begins so. A sub-master has not started it yet.
+                self._readers.fork_client.start_server()
             serve = functools.partial(self._serve_index, message)
         else:
             raise InvalidRequestError(f"unexpected request for the entries from {message.prediction.start} on")
