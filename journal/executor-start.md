@@ -163,6 +163,7 @@ With a spare, 34 ms of that precede the result: the code directory 2.5, confinem
 | One more spare than slots, for a query that arrives before the last spare is replaced | Kept. With Poisson arrivals, start-up's 90th percentile fell from 33 to 27 ms, and the latency's by about 10%, in two runs each on an idle and a busy worker. |
 | An idle template looks for orphans once a second | Kept. Each template had used 0.6% of a core. |
 | The client fetches its request sequence while it packs, and opens its second connection during the submission | Kept. A process's first query spends 0.19 s instead of 0.24 s outside the leader, at a round trip of 40 ms. |
+| The leader chooses a query's first view after it has confirmed its leadership, not during that read | Kept. On 480 idle VMs, the first poll returned an empty view, and the second cost 90 of a trial's 340 ms. With emulated sites, 4 of 9 trials now need one poll, against none of 9; the times differ within the noise. Not measured on VMs. |
 | A spare faults in the heap that an ended executor has just freed, before the host reclaims it (3 ms per MB, against 0.13) | Not kept: 144 against 116 ms of CPU time, and 127 against 119, for no gain in latency. |
 | A spare writes the pages that earlier executors copied | Not kept: slot time from 34 to 28 ms, no CPU time saved, and 50 lines. |
 | Removing the audit hook | Not done. We estimate under 1%, and only it sees `io.FileIO` and a saved reference to `open`. |

@@ -30,4 +30,4 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | --- | --- |
 | `cluster status` names only the leader, so it does not show that two of five masters are down. | The same model |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
-| A poll for a view chooses it before the confirmation of leadership ends, so a trial's final view can need another poll of two round trips. | The code; [not measured](executor-start.md#the-fixed-cost-of-a-trial) |
+| A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |

@@ -52,7 +52,7 @@ from livehist.membership.pool_table import PoolTable
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.store import ResultStore
 from livehist.merging.transfer import Arrival, PartialReceiver
-from livehist.model.client_messages import DrainProgress, Mutation, VerifyDataset
+from livehist.model.client_messages import DrainProgress, GetView, Mutation, VerifyDataset
 from livehist.model.codec import Buffer, encode
 from livehist.model.control_messages import Directive, Report
 from livehist.model.credentials import CurrentCredential, ForwardCredential, GetCredential
@@ -263,6 +263,8 @@ class Leader:
             confirmation = self.tasks.spawn(self._store.confirm_leadership())
             try:
                 await self._checks.check_request(request.message, request.user)
+                if isinstance(request.message, GetView) and request.message.known_sequence == 0:
+                    await confirmation  # This view would be empty, and a trial's result may be committed meanwhile.
                 return await self._checks.complete_reply(await self._clients.handle_request(request, request.user))
             finally:
                 await confirmation
