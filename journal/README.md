@@ -28,6 +28,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Workers own the order](worker-order.md)
 - [Manifests as columns, and grants by reference](columnar-manifests.md)
 - [Turns for jobs with small shares](site-rotation.md)
+- [A burst of 1,000 queries](many-queries.md)
 - [What a non-local read costs](transfer-cost.md)
 - [Why scans waited on 480 workers](short-queries-under-load.md)
 - [One slow holder of unreplicated files](slow-holders.md)
@@ -134,6 +135,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Telling a silent leader from a busy one](client-failover.md)
 - [Failover at the design load](loaded-failover.md)
 - [Failover between two views](failover.md)
+- [A takeover with a hung leader or many large results](takeover.md)
 - [Five masters](five-masters.md)
 - [Auditing a large skim](derived-audits.md)
 - [Moving large payloads](bulk-transfer.md)

@@ -44,3 +44,19 @@ grant against another plan's chunks. A test found that the mirror must keep coun
 For a repeated scan of 16,000 files, the leader now needs 20 ms until its first grants, of which 18 ms are placement. The fullest site needs 32 ms.
 
 Jobs of one plan also share their weights and their table of where chunks can be read.
+
+## Compressed records
+
+The second design for the memory. `benchmarks.million_files`, one run each on shared cores:
+
+| A million files | Before | Compressed | Also a trim of the heap 1 s after the plan |
+| --- | --- | --- | --- |
+| The leader after a restart and a query; its peak | 434; 434 MB | 303; 339 MB, with a trim at the plan's end | **276**; 341 MB |
+| First packet then; of a repeated query | 1.12; 0.04 s | 0.58; 0.05 s | 0.49; 0.04 s |
+| The leader after the registration and a query | 833 MB | 500 MB | 425 MB |
+
+Each record is its own zstd frame with a trained dictionary of 2 kB: 92 bytes instead of 188, of which about 60 are random. A dictionary of raw samples gave 107, and one of 16 kB gave 95.
+A single record takes 13 µs with a new decompressor, and releases the GIL. In batches it takes 0.6 µs, so the table now reads only batches. Manifests below 100,000 files keep their bytes.
+Mapping the blob's file was not built: shuffled reads would make all of it resident.
+
+**Registration still peaks at 2.1 GB,** since it creates each record as an object.
