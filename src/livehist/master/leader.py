@@ -262,8 +262,6 @@ class Leader:
             # The lease depends on clock rates. Only this read proves that no later term has answered a client.
             confirmation = self.tasks.spawn(self._store.confirm_leadership())
             try:
-                if self._asks_for_empty_view(request.message):  # The first outputs may be committed meanwhile.
-                    await confirmation
                 await self._checks.check_request(request.message, request.user)
                 if isinstance(request.message, GetView) and request.message.known_sequence == 0:
                     await confirmation  # This view would be empty, and a trial's result may be committed meanwhile.
@@ -288,11 +286,6 @@ class Leader:
                 artifacts = await map_bounded(self._get_artifact, digests, MAX_CONCURRENT_ARTIFACT_READS)
                 return Reply(payload=[encode(dict(zip(digests, artifacts, strict=True)))])
         raise InvalidRequestError(f"a master does not serve {type(request.message).__name__} to nodes")
-
-    def _asks_for_empty_view(self, message: Message) -> bool:
-        if not isinstance(message, GetView) or (query := self._table.queries.get(message.query_id)) is None:
-            return False
-        return not query.state.coverage and message.after_sequence < query.state.info.sequence
 
     async def _check_foreign_sites(self, message: Message) -> None:
         """Metadata without records may be an empty mount point, which the nodes of the master's host can share."""
