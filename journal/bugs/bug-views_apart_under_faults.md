@@ -34,4 +34,6 @@ a batch. The real runs with an interval of 1.0 s put that last part at over 1 s.
 that part, and today's interval and the lease alone are 6.4 s. The interval would have to be under 1 s for every large query at all times,
 which is over 20 MB/s per query into the one master whose overload the hierarchy exists to prevent.
 
-- **Test:** `test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover`, a strict expected failure
+Later, [an early takeover](../failover.md) and [a detector on the leader's host](../takeover.md) fixed it for a leader that is killed, paused or hung. It stays open for one that keeps its whole lease.
+
+- **Tests:** `test_views_of_a_large_result_are_at_most_five_seconds_apart_across_a_failover`, and the strict expected failure `test_views_are_at_most_five_seconds_apart_if_the_leader_keeps_its_whole_lease`
