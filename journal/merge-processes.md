@@ -99,6 +99,7 @@ Eight threads for packing used 2.6 times the CPU for no gain, and neither did st
 ## The next limit
 
 With the leader limited to eight cores, 60 queries had gaps of 5.1 and 4.9 s in the median, and 5.6 and 5.5 s at p95. It used 3.9 cores, and wrote 228 and 235 MB/s, which is 91 to 94% of its two links.
+A third run, after the changes to the commit queue, had 5.1 and 6.0 s, and one gap of 14 s that was not explained.
 One run with links of 2 Gbit/s, on a contended host, had a median of 4.4 s but a p95 of 11.5 s, with 11 GB at the leader and small queries of 1.9 s. The one disk of all nine nodes is the likely cause, but that was not established.
 
 More than 60 queries need fewer bytes on the leader's links. A sub-master could send a sample to one other master too, which keeps it by checksum until the leader names it as a blob. With a new
