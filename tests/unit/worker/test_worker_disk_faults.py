@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
-from livehist.executor.protocol import TEMPORARY_DIRECTORY
+from livehist.executor.protocol import ANALYSIS_FILE, TEMPORARY_DIRECTORY
 from livehist.model.queries import FailureKind
+from livehist.worker.executors import code_store
 from tests.unit.pool_fixtures import start_node
 
 
@@ -32,6 +33,24 @@ def test_executor_that_cannot_create_its_scratch_directory_is_a_startup_error(no
     result = node.run_job(job)
     assert (result.failures, result.usage.chunk_count) == ([], 0)
     assert "cannot start an executor" in result.printed_text
+
+
+def test_code_of_ended_jobs_is_deleted_when_new_code_does_not_fit(node, monkeypatch):
+    code_directory = node.directory / "state/scratch/code"
+
+    def count_directories():
+        return len(list(code_directory.glob(f"*/{ANALYSIS_FILE}")))
+
+    monkeypatch.setattr(code_store, "measure_available_bytes", lambda _: (count_directories() < 3) << 30)
+    assert node.run_job(active_job := node.build_job(len)).failures == []
+    (active_directory,) = (path.parent for path in code_directory.glob(f"*/{ANALYSIS_FILE}"))
+    for version in range(1, 6):
+        job = node.build_job(lambda events, factor=version: factor * len(events), job_id=f"edit-{version}")
+        assert node.run_job(job).partial.outputs.to_user() == 40 * version
+        node.runner.run(end_job(node.pool, job.id))
+    assert count_directories() == 3
+    assert active_directory.exists()
+    assert node.run_job(active_job).partial.outputs.to_user() == 40
 
 
 async def end_job(pool, job_id):

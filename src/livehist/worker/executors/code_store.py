@@ -8,7 +8,7 @@ import os
 import posixpath
 import tempfile
 from collections import OrderedDict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +20,7 @@ from livehist.model.codec import Buffer, decode, encode
 from livehist.model.queries import Code
 from livehist.shipping.artifact import READABLE_FORMAT_VERSIONS, AnalysisHeader
 from livehist.system.directory_removal import remove_directory
+from livehist.system.disk_reserve import measure_available_bytes
 from livehist.worker.executors.interface import FetchArtifacts
 
 CodeKey = tuple[str, Code]
@@ -78,6 +79,20 @@ class CodeStore:
                 evicted_paths.append(directory.path)
         for path in evicted_paths:
             await asyncio.to_thread(remove_directory, path)
+
+    async def free_space(self, key: CodeKey, list_keys_in_use: Callable[[], Iterable[CodeKey]]) -> None:
+        """Delete the least recently used directories until the code of `key` fits on the disk, above its reserve."""
+        while self._tasks and _omit_hash_secret(key) not in self._tasks:
+            try:
+                if await asyncio.to_thread(measure_available_bytes, self._directory) > key[1].byte_count:
+                    return
+            except FileNotFoundError:  # The disk has been emptied.
+                return
+            keys_in_use = set(map(_omit_hash_secret, list_keys_in_use()))
+            unused_keys = [item for item, task in self._tasks.items() if _has_result(task) and item not in keys_in_use]
+            if not unused_keys:
+                return
+            await asyncio.to_thread(remove_directory, self._tasks.pop(unused_keys[0]).result().path)
 
     def clear(self) -> None:
         while self._tasks:

@@ -92,17 +92,18 @@ class IdleExecutors:
                 self._unawaited_starts[start] = key
         return start.result() if start.done() else None
 
+    def list_code_keys(self) -> set[CodeKey]:
+        """Return the keys of the code that a run, an idle executor or a pending start uses."""
+        running_keys = map(_build_job_key, self._list_running_jobs())
+        return {key.code_key for key in (*running_keys, *self._idle.values(), *self._unawaited_starts.values())}
+
     def _forget_start(self, start: asyncio.Task[ExecutorProcess]) -> None:
         self._unawaited_starts.pop(start, None)
         if not start.cancelled():
             start.exception()  # If no run awaits this start, the next one repeats it and reports the error.
 
     async def _add_executor(self, key: _JobKey) -> ExecutorProcess:
-        def list_keys_in_use() -> set[CodeKey]:
-            keys = (key, *map(_build_job_key, self._list_running_jobs()), *self._idle.values())
-            return {item.code_key for item in keys}
-
-        executor = await self._launcher.start_executor(key.code_key, list_keys_in_use)
+        executor = await self._launcher.start_executor(key.code_key, lambda: {key.code_key, *self.list_code_keys()})
         self._idle[executor] = key
         return executor
 

@@ -90,7 +90,8 @@ class ExecutorLauncher:
         self._assigned = [item for item in self._assigned if not item.is_killed or item.measure_memory()]
         return self._assigned
 
-    async def fetch_code(self, key: CodeKey) -> None:
+    async def fetch_code(self, key: CodeKey, list_keys_in_use: Callable[[], Iterable[CodeKey]]) -> None:
+        await self._code_store.free_space(key, list_keys_in_use)
         await self._code_store.get_directory(key)
 
     async def prepare_template(self, key: CodeKey) -> None:

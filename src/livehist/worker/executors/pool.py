@@ -423,7 +423,7 @@ class ExecutorPool:
     async def _acquire_executor(self, job: Job) -> ExecutorProcess:
         """The start continues after a timeout, for a later run. Transfers and installations have their own limits."""
         if job.id not in self._idle.list_job_ids():
-            await self._launcher.fetch_code((job.user, job.code))
+            await self._launcher.fetch_code((job.user, job.code), self._idle.list_code_keys)
         timeout = math.inf if job.code.requirements else max(job.options.chunk_timeout, MIN_START_TIMEOUT_SECONDS)
         if self._launcher.lacks_templates((job.user, job.code)):  # They may wait for those of the user's other clients.
             timeout = max(timeout, START_TIMEOUT_SECONDS)
