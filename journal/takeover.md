@@ -60,3 +60,6 @@ With 60, commits ran at about 3 per second, half of the link's rate. That was no
 | Its children, with the detector and etcd, killed 0.6 s before a hang | 5.9 s | The detector now restarts at once, and tries every member. Not run again. |
 
 No view was wrong, and none lagged more than 4.2 s. One run started two chunks at the instant of their view, which is within the lease.
+
+A last run had 28 faults of leaders only, often two at once, and two large queries. No answer was wrong, and the lag was at most 3.1 s, but 12 gaps were over 5 s, up to 10 s. The eight that the checker printed each followed two or three faults
+of masters. The one episode that was traced had no quorum: the leader paused while another master had yet to rejoin with an empty disk. That master had not begun its rejoin in the 4 s for which a quorum existed; why is unknown.
