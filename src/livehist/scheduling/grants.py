@@ -144,12 +144,17 @@ def count_grant_chunks(job: PlannedJob, site: str, limits: GrantLimits, granted_
     """
     assignable_count = job.planned[site].intersection_cardinality(job.ledger.pending)
     unfinished_count = len(job.compute_unfinished(site))
-    if granted_count >= CHUNKS_PER_DIRECTIVE and not job.is_short and 4 * unfinished_count > limits.window:
-        return 0
     # With all its chunks in the first grant, each worker needs only one packet.
     max_count = MAX_GRANT_CHUNKS if not unfinished_count and assignable_count <= MAX_GRANT_CHUNKS else limits.max_count
     free_count = limits.window - unfinished_count
-    return 0 if free_count < min(unfinished_count, assignable_count, max_count) else min(max_count, free_count)
+    if free_count < min(unfinished_count, assignable_count, max_count):
+        return 0
+    may_wait = not job.is_short and 4 * unfinished_count > limits.window and site not in job.deferred_sites
+    if may_wait and granted_count >= CHUNKS_PER_DIRECTIVE:
+        job.deferred_sites.add(site)  # Only once, or the jobs that are last in each report would lose their shares.
+        return 0
+    job.deferred_sites.discard(site)
+    return min(max_count, free_count)
 
 
 def select_grant(

@@ -46,6 +46,7 @@ class PlannedJob:
         # These three are known only to the leader. See `SiteRotation`.
         self.turn_site, self.turn_deadline = "", -math.inf
         self.confinement_factor = 1.0  # Its sites with planned chunks, per site that has some now.
+        self.deferred_sites: set[str] = set()  # Those whose last directive was too full for its refill.
         self.fits_column_cache = False
         self.miss_seconds_per_weight = 0.0  # Of a chunk that leaves the worker with its cached steps.
 
