@@ -76,5 +76,5 @@ Seeded fault schedules on three cores of a loaded machine gave these causes.
 | Two of three masters down or rejoining | 5.6 to 7.1 s | [Five masters](five-masters.md) |
 | The leader's site on a link of 40 Mbit/s | 10.8 s | None: 22 MB take 4.3 s into the leader, and as long to a follower. |
 | Only the leader's Python process paused | Up to 7 s | None; see above. |
-| A new large query starts no chunk for 3 s, apparently while shorter ones have the slots | 5.3 to 6.7 s to its first view | Not traced further |
+| A new large query starts no chunk for 3 s, apparently while shorter ones have the slots | 5.3 to 6.7 s to its first view | [Promoting the starved job](short-queries-under-load.md#a-large-query-behind-short-ones); measured only in virtual time |
 | Merge processes killed or cold, while other tests used the same cores | 5.9 to 8.4 s | None. A shorter run of that schedule on eight cores had no gap over 4.7 s. |

@@ -44,3 +44,36 @@ The 10 ms target is missed. With 300 queries the profile is flat: 350 reports pe
 ticks 8%. A sole site also logs and sends all 100 batches per second, whose threads use a fifth of a core. Six sites would share those,
 which was not measured. A plan for 167 workers still blocks pulls for 10 to 25 ms, once or twice per second, which by itself
 exceeds the target. It would have to yield to the event loop, or examine only the workers that changed.
+
+## Work that depends on what changed
+
+| Change | Its own effect |
+| --- | --- |
+| A sub-master plans a job only over the workers that hold or store its unfinished chunks, their partners and enough idle ones | A trial's plan examines under 20 of 101 workers. |
+| A worker with three or more jobs reports a long job's mere progress every 1.8 s | Job reports per second fell from 1,360 to 890, and reports' share of the sub-master's samples from 27 to 18%. |
+| The leader plans each of 60 long jobs every 2 s, unless a report or a change of members needs a plan | With the other changes, its CPU for one site fell from 39 to 25% of a core. |
+| A refill skips a directive that already has 1,000 chunks | The longest directive took 12 instead of 25 ms at 7,700 chunks per second. Up to 17 jobs' refills had fallen into one. |
+
+All figures below are from an otherwise idle 32-core machine, with old and new alternating. The new side includes the other changes of the same hours.
+
+| Case | Before | After |
+| --- | --- | --- |
+| One site, 60 queries: pulls at p99, ms | 75, 83, 44 | 99 without the last change; with it 37, 41, 50, 67, 51; deferring only once 53, 50, 47 |
+| Its sub-master's CPU | 79% | 69 to 73% |
+| The lowest share | 0.75, 0.83, 0.69 | 0.69; 0.36, 0.46, 0.72, 0.72, 0.68; 0.69, 0.76, 0.77 |
+| Six sites, traffic that offers 89%: trials' median and p95, s | 1.05, 1.95; 1.04, 1.86; 1.11, 1.86 | 0.75, 1.40; 0.69, 1.36; and 2.9, 11.3 while the host withheld a third of the CPU time |
+| Six sites, 60 permanent queries of 3 s chunks: busy slots | 64% | 70% |
+| The same with chunks of 6 s: pulls at p50 and p99, ms; the leader's CPU | 348, 1,223; 98% | 149, 487; 81% |
+
+Unlimited deferral probably caused the two low shares, since a job that comes last in one report does so in the next. They did not recur in three further runs, so that is not proved.
+With chunks of 6 s, commits in the interval were 105 and 134% of the slots' capacity. They were catching up, so that case does not measure busy slots.
+
+**90% of 64,000 slots under 60 permanent queries is missed by this design too.** Three things saturate together:
+
+- The simulating processes. The production worker costs about 1.2 ms per run, ticks included, so 21,000 runs per second need 25 of the 32 cores. Their timers were 2 s late.
+- Each sub-master, with a flat profile: reports 26%, plans 17%, directives 8%, flushes 8%, its own reports 6%. A site with idle slots plans far more often than a full one, so it does not catch up.
+- The leader, with half of its samples in the sites' reports, 16% in plans and 6% in telemetry.
+
+Several packetizers per site were not built. They would relieve the sub-master, but add reports at the leader, and 32 cores could not show a gain. The next measurement needs simulated workers on several machines.
+
+**Wrong guess:** that full garbage collections cause the slowest pulls. The longest collection of a sub-master under load took 11 ms.

@@ -96,3 +96,6 @@ Trials in open traffic were unchanged.
 ## All of these on 480 virtual workers
 
 With first connections of 0.4 s and one seed, two edits of the scan took 2.00 and 1.75 s before, and 1.44 and 1.52 s after. `combinatorics` took 14.2, 14.0 and 11.6 s, and now 12.8, 9.3 and 9.4 s.
+
+**On 480 machines, neither gain was visible.** In one run each, on other machines than before, edits of the scan took 1.37 to 1.51 s against 1.16 to 1.57 s, and `combinatorics` 14.4 and 11.6 s against 15.0 and 11.0 s.
+The last workers were all at the fullest site, and at most 3% of the bytes crossed sites. In traffic, scans took 12 s at p95 against 16 s. The model thus still lacks whatever slows that site's machines.
