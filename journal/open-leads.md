@@ -31,3 +31,5 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | After a failover with 60 large results, commits use half of the link. The repair of inherited totals may take the rest. | [One run](takeover.md#many-large-results-missed-again) |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |
+| An attribute that the client has made a processor compute on first use is kept, without a refusal, if the analysis would compute it only on `copy.copy(self)`. | An independent model |
+| A script whose functions call `setattr` counts as assigning every attribute, so a trial call's lazily set attribute is then not refused. | A test that called `monkeypatch.setattr` |

@@ -121,6 +121,11 @@ class FunctionCaches:
         for function in cleared if keeps_cleared else ():
             self.clear_cache(function)
 
+    def invalidate_results(self) -> None:
+        """Make the next `start_chunk` give each cache its initial entries."""
+        for results in self._results_by_function.values():
+            results.is_reusable = False
+
     def _restore_results(self, function: Any, results: _SavedResults) -> bool:
         results.has_many_misses |= results.chunk_miss_count > MAX_MISS_COUNT_PER_CHUNK
         results.chunk_miss_count = 0

@@ -2,10 +2,9 @@
 
 import dis
 import functools
-import operator
 import re
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
@@ -16,6 +15,7 @@ from livehist.shipping.bytecode import iter_code_objects, list_code_names
 from livehist.shipping.explicit_settings import ANY_ATTRIBUTE
 
 _MISSING = object()
+_WHOLE_STATE_ATTRIBUTES = ("__dict__", "__getstate__", "__reduce__", "__reduce_ex__")
 _TEST_PATTERN = re.compile(r"\w*JUMP\w*_IF_|TO_BOOL|UNARY_NOT|LOAD_\w+ (IS|COMPARE)_OP")
 
 
@@ -31,24 +31,26 @@ class LazyVariable(NamedTuple):
 def record_reads(variable: LazyVariable, snapshot: StateSnapshot, read_names: set[str]) -> Iterator[None]:
     """Add the name of `variable` to `read_names` if the block may read it. Only an instance's attribute can tell."""
     name, owner_type = variable.name, snapshot.type_by_dict_id.get(id(variable.record.owner))
-    if owner_type is None or any(name in vars(base) for base in owner_type.__mro__):
+    if owner_type is None:
         read_names.add(name)
         yield
         return
+    own_getter = vars(owner_type).get("__getattribute__")
+    getter: Any = owner_type.__getattribute__
 
-    def access_attribute(operation: Callable[..., Any], instance: Any, *value: Any) -> Any:
-        read_names.update([] if value else [name])
-        with suppress(KeyError):
-            return operation(object.__getattribute__(instance, "__dict__"), name, *value)
-        raise AttributeError(f"{type(instance).__name__!r} object has no attribute {name!r}")
+    def get_attribute(instance: Any, attribute_name: str) -> Any:
+        if attribute_name in (name, *_WHOLE_STATE_ATTRIBUTES):
+            read_names.add(name)
+        return getter(instance, attribute_name)
 
-    operations = operator.getitem, operator.setitem, operator.delitem
-    accessors: Any = [functools.partial(access_attribute, operation) for operation in operations]
-    type.__setattr__(owner_type, name, property(*accessors))
+    type.__setattr__(owner_type, "__getattribute__", get_attribute)
     try:
         yield
     finally:
-        type.__delattr__(owner_type, name)
+        if own_getter is None:
+            type.__delattr__(owner_type, "__getattribute__")
+        else:
+            type.__setattr__(owner_type, "__getattribute__", own_getter)
 
 
 class _Accesses(NamedTuple):

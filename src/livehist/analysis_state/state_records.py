@@ -319,6 +319,8 @@ class ArrayRecord(Record):
         )
 
     def write_contents(self, contents: Any) -> None:
+        if self.get_array().dtype != contents.dtype:
+            self.owner.dtype = contents.dtype
         if self.owner.shape != contents.shape:
             self.owner.resize(contents.shape, refcheck=False)
         self.owner.flags.writeable = True
@@ -326,7 +328,7 @@ class ArrayRecord(Record):
 
     def has_changed(self) -> bool:
         values = self.get_array()
-        if values.shape != self.saved.shape:
+        if values.shape != self.saved.shape or values.dtype != self.saved.dtype:
             return True
         if values.dtype == object:
             return bool(values.tobytes() != self.saved.tobytes())

@@ -53,7 +53,9 @@ def test_stored_numbers_are_refused_in_the_probed_chunk_or_a_rare_one(project, m
         project.compute_outputs(project.load_cell(ANALYSIS.format(statement=statement)))
 
 
-@pytest.mark.parametrize(("statement", "call_count"), [("pass", 3), ("assert self.is_loaded", 4)])
+@pytest.mark.parametrize(
+    ("statement", "call_count"), [("pass", 3), ("assert self.is_loaded", 4), ("assert True in vars(self).values()", 4)]
+)
 def test_attribute_that_a_method_has_set_is_probed_only_if_the_analysis_reads_it(project, statement, call_count):
     methods = """toys = None
     def __init__(self): self.is_loaded = False
@@ -66,3 +68,41 @@ def test_attribute_that_a_method_has_set_is_probed_only_if_the_analysis_reads_it
         ANALYSIS.format(statement=statement).replace("toys = None", methods) + "process.load(1)"
     )
     assert max(project.compute_outputs(analysis)["calls"]) == call_count
+
+
+SCALED_ANALYSIS = """
+import functools
+class Processor:
+    def __init__(self):
+        self.scale = None
+    def get_scale(self, event_count):
+        if self.scale is None:
+            self.scale = 1 / event_count
+        return self.scale
+    @functools.cache
+    def get_cached_scale(self, event_count):
+        return self.get_scale(event_count)
+    def __call__(self, events):
+        return {expression} * len(events)
+process = Processor()
+"""
+
+
+@pytest.mark.parametrize("method", ["get_scale", "get_cached_scale"])
+def test_attribute_of_a_trial_call_is_refused(project, method):
+    analysis = project.load_cell(SCALED_ANALYSIS.format(expression=f"self.{method}(len(events))"))
+    analysis(range(7))
+    with pytest.raises(QueryFailedError, match="its first call sets scale"):
+        project.compute_outputs(analysis)
+
+
+def test_array_gets_its_dtype_back_after_each_chunk(project):
+    source = """
+import numpy
+table = numpy.arange(4.0)
+def process(events):
+    table.shape, table.dtype = (2, 2), numpy.int64
+    return {"values": [int(table[0, 1])]}
+"""
+    values = project.compute_outputs(project.load_cell(source))["values"]
+    assert values == [int(np.float64(1).view(np.int64))] * 3

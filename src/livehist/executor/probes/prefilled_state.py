@@ -281,9 +281,11 @@ class PrefilledStateGuard:
 
     def _probe_lazy_variable(self, index: int, calls: ChunkCalls, expected: _Digests) -> None:
         for _ in range(_CONFIRMATION_COUNT):
+            self._loader.function_caches.invalidate_results()  # A cached result may depend on the variable.
             calls.reset_state()
             variable, snapshot = self._list_lazy_variables()[index], self._loader.snapshot
             first = self._run_first_call(variable, calls.run_chunk)
+            self._loader.function_caches.invalidate_results()
             if first is None or first == expected:
                 return
             if not (expected := _select_differences(expected, compute_leaf_digests(calls.repeat_call()), first)):
