@@ -352,3 +352,76 @@ fifth of the time, probably while each part was copied to another site. During p
 - **The trials' p95 is their 22 MB results,** which took 1.3 to 4.5 s.
 - **The first mitigation of the slow holder removed the duplicates, but not the collapse.** Only 715 calls ran on its 59 unreplicated files, 688 of them distinct. But five different workers fetched the median file, so their caches
   hardly helped, and its daemon spent more on control messages than on reads. Profilers ran on it for 70 s, and another machine's kernel hung from 163 s on, so this run overstates the collapse.
+
+## 4ffe3735 and c859f57d: 60 workers, beside a0177ffa
+
+All runs used the same machines, once each, from empty state directories. The machines were faster than the last ones: the bare loop ran at 597 MB/s. The leader was 40 ms from the clients, except in the last row.
+Every checked view, result and skim was right.
+
+| Open traffic | Commit | Complete, of 270 | Trials: median, p95 | Scans | Burst, median | Mean | Longest gap | Computing, kernel, sending, stolen, waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Normal | a0177ffa | 268 | 0.60, 2.4 | 1.2, 3.3 | 12.6 | 1.93 | 3.2 | 19, 15, 9, 4, 52% |
+| | 4ffe3735 | 267 | 0.59, 1.9 | 1.6, 5.9 | 28.0 | **2.79** | 8.0 | 19, 13, 9, 5, 55% |
+| | c859f57d | 268 | 0.54, 1.85 | 1.1, 3.4 | 15.8 | 1.83 | 5.0 | 20, 16, 9, 4, 51% |
+| Slow sole holder | a0177ffa | **192** | 0.85, 19 | Over half unfinished | 150 | 44 | 121 | 19, 28, 9, 3, 42% |
+| | 4ffe3735 | 267 | 0.64, 2.2 | 1.6, 33 | 15.9 | 4.2 | 25 | 20, 13, 9, 4, 55% |
+| | c859f57d; another machine was lost after about 40 s | 203 | 0.49, 2.2 | | | | | |
+
+Owners cancel two or three queries.
+
+- **The slow holder no longer collapses 60 workers.** The queries that arrived in the first 17 s took up to 58 s, while its files were first copied. Three workers then ran 99% of their calls from their caches.
+  At c859f57d, which also referred readers to each other, those first queries took up to 76 s, and the referral was removed.
+- **The first version of that change made normal traffic 45% slower.** It took healthy workers for slow ones: the fastest machine of the second site ran 1,009 calls, and a neighbor 4,672. Only a run of the baseline on the same machines showed this.
+- **A trial waits for round trips.** A process's first took 0.71 s and later ones 0.49 s, while the clients' machine was 8% busy. In a trace on 480 idle workers, `submit` returned after 157 ms, and two requests for a view took 90 ms each.
+
+| Query, at 4ffe3735 | Time | At a0177ffa | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| A quarter | 37.8 | | 28.0; 1.35 | 33.8, 36.5, 36.9 | 68, 17, 0, 5, 3, 6% | Slower machines, and those that took their files |
+| The skim, under the same faults | 88.6 | | 28.0; 3.2 | 49.9, 58.4, 72.9 | Not usable: the new leader's figures do not add up | The site that was cut off; publication took 15 s. |
+| 22 MB | 5.1, 3.7, 3.9 | 4.9, 3.9, 3.9 | 2.3; 1.6 | | | |
+| Three cached columns | 0.84, 0.85, 0.73 | 0.94, 0.79, 0.76 | 0.25; 3.2 | | | |
+| Combinatorics | 8.5, 5.0, 4.5 | 6.9, 4.7, 7.1 | 1.7; 2.8 | | | |
+
+The skim repeated 46 of 10,046 calls, and none had been saved. Its timeline showed the workers 58% without chunks from 31 to 58 s, in which 42% of the events were processed. That share is probably too high, and its cause was not found.
+Dask was not repeated, since a machine had been lost by then, and 22 MB had not changed. Capped disks and `--spread-replicas` were not run.
+
+## c03f213a: 480 workers
+
+The first query could start eleven minutes after the request for the machines. The bare loop ran at 305 to 906 MB/s and 610 on average, so these machines were a third faster than those of 9d954032. It read one file, and not on all
+workers at once, so the limits may be too low. The leader was 40 ms from the clients. **Every checked view, result and skim was right.** Each figure is one run.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last | Before |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes; 24 workers lose power at 50, the leader at 70, and a site is cut off from 90 to 110 | **221** | 110 without faults; 2.0 | 163, 183, 221 | From 73 on: 59, 11, 0, 6, 3, 21% | One group of six replica holders, with a dead member and a slow one | 236; 1.6 |
+| A quarter | 51.5 | 27.5; 1.87 | 41.7, 46.5, 50.9 | 61, 19, 0, 6, 4, 9% | Slower machines, and those that took their files | 67.1; 1.55 |
+| The skim beside open traffic, with those faults at 18, 28 and 42 | **273** | 27.5 alone | 174, 183, 196 | From 31 on, with the traffic: 28, 24, 0, 11, 9, 28% | Other queries; publication took 76 s. | Not complete |
+| Registration of 64 TB | 186; 90% at 62, 99% at 100 | | | | Not traced; the last 1% took 86 s. | 211, 304 |
+| Three cached columns | 1.51, 1.37, 1.46; the first 2.08 | 0.29; 5.0 | 0.43, 0.66, 1.24 | 34, 15, 0, 10, 3, 39% | Workers of the full sites waited for their cores. | 1.16 to 1.32 |
+| 22 MB | 7.1, 5.8, 6.1, 6.7 | 2.7; 2.4 | 3.9, 4.6, 5.5 | 32, 22, 0, 16, 8, 22% | The site with the most data | 7.5 to 9.0 |
+| Combinatorics | 14.4, 11.6 | 2.1; 6.1 | 4.4, 6.6, 11.3 | 29, 16, 0, 7, 4, 43% | That site | 11.0, 15.0 |
+
+| Open traffic | Complete | Trials: median, p95 | Scans | Burst, median | Longest gap | Computing, kernel, sending, stolen, waiting | The leader's cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Normal | 266 of 270; owners cancelled four | 0.81, 3.2 | 2.6, 12.0 | 37 | 10.7 | 22, 19, 10, 5, 43% | 0.72 |
+| Slow sole holder | **167**; 38 ended `incomplete` | 1.0, 4.9 | Over half unfinished | Unfinished | 209 | 22, 30, 12, 6, 31% | 0.74 |
+| Beside the skim and its faults: 120 s, replicated files only | 181 of 183; owners cancelled two | **5.3, 23** | 6.0, 22 | 48 | 30 | 33, 28, 13, 10, 16% | 0.8 |
+
+The 24 workers were four neighbors at each site, chosen so that every replicated input file kept a replica.
+
+### What stands between each row and its limit
+
+- **The skim completes, with all 13,408,000 rows right.** No view lost coverage, and 384 of 80,385 calls were repeated. **Nine saved chunks ran again,** twice each, 48 s into the publication. All had been written by one dead worker, whose
+  next neighbor, which gets its second copies, was dead too. That fits the documented exception for three lost copies, but the third copy's holder was not looked up. All bytes repeated 780 of 274,021 calls, and none had been saved.
+- **Derived data stalls every query on 480 workers.** While the skim ran, its views and other users' trials stopped for 4 to 13 s about every 10 s, also before any fault. The leader took inventories of all workers about as often. Its
+  threads held the interpreter's lock for under half of the time, and 6% of that went to TLS handshakes. This emulated network also delays the first packets to a silent peer by up to seconds, so the two causes are not separated.
+- **Its parts were not combined.** 383 combinations failed, most because a sub-master did not answer `LocateRoots` within 5 s. The data set has 63,748 files instead of 1,000, and a query read it in 23 s.
+- **A leader's loss stopped views for 15 s,** against 4.8 s at 9d954032, and for 40 s in the skim, where the partition followed. The next leader had its records and all sites after about 2 s. The cluster then held the skim's files. After they
+  had been deleted, a leader's loss in a query of a quarter gave 6.1 s. So the takeover's inventory is the first suspect.
+- **The slow holder still breaks traffic here.** Most trials now get through, but the holder became unreachable, and queries over its files ended `incomplete` from 138 s on. Up to 480 workers can connect to it, and the tunnel
+  shares its remaining 15% of a core. Its own counters were not fetched.
+- **All bytes: the closed groups.** The last 10% of the events took 67 s, and the end came at 1.21 times twice the time to half of them, against a target of 1.15. A quarter ended at 0.87. The layout is the one that the benchmark defines,
+  but a storage system would connect each worker to many others: `--spread-replicas` gives it 67 partners instead of five. That layout is unmeasured.
+- **22 MB reach the client 1.1 to 1.3 s after the last chunk,** against 1.9 to 2.5 s. The chunks now take the time: 1.3 to 1.5 s of CPU time per slot end after 4.6 to 5.9 s.
+- **The site with the most data still bounds the small files' queries.** Only 2 to 3% of the bytes of traffic and combinatorics crossed a link, while two fifths of the workers' time was idle.
+
+The three clusters took 458 core-hours: 49, 65 and 343.
