@@ -105,17 +105,19 @@ def build_bundle(
     while True:  # A changed value can refer to further modules and variables.
         bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
         collector, paths, contents, file_pieces = bundle_files
-        configured_names = list_configured_packages(settings, scripts, pickler, collector.list_libraries())
+        sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
+        check_bundle_size(sizes | {"the pickled analysis": sum(map(len, [pickled_analysis, *pickler.buffers]))})
+        found = finder.find_changes(pickler, bundle_files)
+        libraries = collector.list_member_libraries() if found.has_dynamic_imports else collector.list_libraries()
+        configured_names = list_configured_packages(settings, scripts, pickler, libraries)
         if new_names := [name for name in configured_names if name not in forced_names]:
             forced_names += tuple(new_names)
             continue
-        sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
-        check_bundle_size(sizes | {"the pickled analysis": sum(map(len, [pickled_analysis, *pickler.buffers]))})
-        previous, changes = changes, finder.find_changes(pickler, bundle_files)
+        previous, changes = changes, found
         module_names = changes.expected_import.module_names
         parts = list_reachable_objects([*changes.used_values.values()])
         functions = [*pickler.functions, *(part for part in parts if is_user_function(part, module_names))]
-        add_library_settings(changes, scripts, collector.list_libraries(), functions)
+        add_library_settings(changes, scripts, libraries, functions)
         subclasses = list_subclasses(functions, [*pickler.objects.values(), *parts], module_names)
         changes = changes._replace(subclasses=subclasses)
         has_new_values = (
@@ -150,7 +152,7 @@ def build_bundle(
             or ("the analysis" if may_observe_hashes(functions) else None),
         ),
         bool(caches),
-        list_pandas_options(collector.list_libraries()),
+        list_pandas_options(libraries),
         script_calls.list_explicit_names(pickler.strings),
         pickle_digests,
         segments,
@@ -174,7 +176,7 @@ def build_bundle(
         b"" if "TZ" in environment else read_time_zone(),
         set_orders,
         changes.set_orders,
-        encode_call_settings(script_calls, collector.list_libraries()),
+        encode_call_settings(script_calls, libraries),
         compute_generator_digests(script_calls),
         has_arguments(),
         read_file_times(paths, [*encoded_strings, *sources.values()]),

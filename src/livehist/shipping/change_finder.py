@@ -146,7 +146,8 @@ class _ModuleUse:
     def __init__(self, pickler: AnalysisPickler, texts: Collection[str], collector: ModuleCollector) -> None:
         shipped_names: Collection[str] = collector.find_module_paths(collector.root_names)
         module_names, values, used_names, compared_names = _find_variables(pickler, collector, shipped_names, False)
-        if not _DISCOVERY_NAMES.isdisjoint(compared_names):
+        self.has_dynamic_imports = not _DISCOVERY_NAMES.isdisjoint(compared_names)
+        if self.has_dynamic_imports:
             shipped_names = {name for name in collector.sources if name in module_names or not is_being_imported(name)}
             has_discovery = not _DISCOVERY_NAMES.isdisjoint(used_names)
             module_names, values, used_names, compared_names = _find_variables(
@@ -211,7 +212,7 @@ class ChangeFinder:
     def find_changes(self, pickler: AnalysisPickler, files: BundleFiles) -> ModuleChanges:
         use, directories = _ModuleUse(pickler, self._texts, files.collector), list_client_directories(files)
         if not use.module_names:
-            return ModuleChanges({}, {}, [], [], {})
+            return ModuleChanges({}, {}, [], [], {}, has_dynamic_imports=use.has_dynamic_imports)
         digests = {key: self._compute_digest(key, item, directories) for key, item in use.values.items()}
 
         def prepare_descriptions() -> None:
@@ -248,6 +249,7 @@ class ChangeFinder:
         holders = [item.variable for item in candidates if item.variable in use.iterated_sets]
         return changes._replace(
             used_values=use.used_values,
+            has_dynamic_imports=use.has_dynamic_imports,
             expected_import=replace(
                 expected_import,
                 temporary_files=temporary_files,

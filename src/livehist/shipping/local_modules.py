@@ -69,7 +69,8 @@ def _load_bytecode(path: Path, source: bytes) -> CodeType | None:
     with suppress(EOFError, OSError, ValueError):
         bytecode_path, status = Path(importlib.util.cache_from_source(path, optimization="")), path.stat()
         header = importlib.util.MAGIC_NUMBER + struct.pack("<3I", 0, int(status.st_mtime) & 0xFFFFFFFF, len(source))
-        if bytecode_path.stat().st_mtime > status.st_ctime + MIN_CACHED_AGE_SECONDS:
+        changed_at = max(status.st_ctime, path.lstat().st_ctime)  # A symbolic link may have a new target.
+        if bytecode_path.stat().st_mtime > changed_at + MIN_CACHED_AGE_SECONDS:
             content = bytecode_path.read_bytes()
             return marshal.loads(content[len(header) :]) if content.startswith(header) else None
     return None
@@ -200,6 +201,12 @@ class ModuleCollector:
 
     def list_libraries(self) -> list[str]:
         return sorted(self.list_reachable_names(self.root_names) & self._installed_names)
+
+    def list_member_libraries(self) -> list[str]:
+        """Like `list_libraries`, with those that a dynamically imported member of a package may import."""
+        names = {name for source in self.sources.values() for name in _iter_imported_packages(source.content)}
+        names -= {name.partition(".")[0] for name in self.sources}
+        return sorted({*self.list_libraries(), *(name for name in names if not is_local_module(name))})
 
     def iter_directory_files(self, directory: Path) -> Iterator[Path]:
         """Yield the files below `directory`, except hidden files and bytecode."""

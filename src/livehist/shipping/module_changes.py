@@ -38,6 +38,7 @@ class ModuleChanges(NamedTuple):
     set_orders: bytes = b""  # From `pickle_module_set_orders`.
     subclasses: Collection[type] = ()  # From `list_subclasses`.
     layouts: dict[str, list[SetLayout]] = {}  # From `read_module_layouts`.
+    has_dynamic_imports: bool = False
 
 
 class DeletedValue:

@@ -41,3 +41,16 @@ def test_cached_bytecode_is_used_only_if_it_was_written_well_after_its_source(tm
     code = compile_source(source, "cuts.py", path)
     assert expected in code.co_consts[0].co_consts
     assert os.fsencode(tmp_path) not in marshal.dumps(code)
+
+
+def test_cached_bytecode_is_not_used_after_a_link_has_got_another_target(tmp_path, monkeypatch):
+    monkeypatch.setattr("livehist.shipping.local_modules.MIN_CACHED_AGE_SECONDS", 0.0)
+    for name in ("old", "new"):
+        (tmp_path / f"{name}.py").write_text(f"CUT = {name!r}")
+        os.utime(tmp_path / f"{name}.py", (1e9, 1e9))
+    (path := tmp_path / "cuts.py").symlink_to("old.py")
+    os.utime(py_compile.compile(path), (time.time() + 0.001,) * 2)
+    time.sleep(0.05)  # File times have the resolution of a clock tick.
+    path.unlink()
+    path.symlink_to("new.py")
+    assert "new" in compile_source(path.read_bytes(), "cuts.py", path).co_consts

@@ -536,3 +536,10 @@ def test_withheld_variable_has_its_type_and_no_representation(project):
     """
     matches, message = run_script(project, source, "--token", "example-value")
     assert (matches, "it reads options.TOKEN" in message) == ([True, False, True], True)
+
+
+def test_assignment_to_a_library_that_only_a_dynamically_imported_module_uses_is_shipped(project):
+    project.write_file("channels/__init__.py", "import importlib\nload = lambda name: importlib.import_module(name)")
+    project.write_file("channels/muon.py", "import uhi\nget_scale = lambda: getattr(uhi, 'SCALE', 1)")
+    source = "import channels, uhi\nuhi.SCALE = 4\n"
+    assert run_script(project, source + "result = run_query(lambda _: channels.load('channels.muon').get_scale())") == 4
