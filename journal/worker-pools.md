@@ -131,3 +131,9 @@ scipy 4. Of the libraries' pages, LLVM's are 54 MiB. The daemon maps it too, for
 
 **387 MiB miss the target, after this design and the [deferred warm-up](deferred-warm-up.md).** Starting the readers on demand would save 36 MiB only without remote storage or a column cache, and
 deferring vector's extension 18, at 0.2 s for each executor of a compiled analysis. Together they would still miss it, so neither was built. What remains is numba and LLVM.
+
+## An independent model followed the guide
+
+A model that wrote none of livehist followed `docs/operator/pools.md` at 7f09f1ee, as root with a fresh venv and a one-node Slurm: the query completed, and the pool scaled back to zero.
+The only step that failed was the restart, which the guide abbreviated to `cluster up`: without `--config-directory`, that exits with "data has no site directories" and suggests `livehist generate`.
+The guide also omitted the Python version, how to generate events, when the pool returns to zero and how analysts connect, and its warning about "that file" could mean `ca.pem`; all six are corrected.
