@@ -581,3 +581,55 @@ A review of the fault tests since b0e2cbc6 led to three changes:
 One test of scheduling is looser. A slow worker may now send 6 of 180 chunks instead of 1, since each site times one read. It sends 4, and the query takes 3% longer.
 
 Not run: several machines, power losses, results above 22 MB, and reads over HTTP or XRootD.
+
+## Totals in state records, the hang detector, reader processes and skims that commit only new parts
+
+A model that wrote none of the code ran these checks, one at a time on five cores of a shared machine. Those cores were 60 to 90% busy in the load scripts' runs.
+"Standard", "merges" and "large" (24 workers, a friend of 20,000 files) are the earlier scripts, and "history" is `tests/history` with two rounds. The others extend the standard script:
+
+| Run | Load and faults |
+| --- | --- |
+| Readers | One worker per site holds its files. Scans compare up to 290 MB with the expected values, beside skims and usually friends. Reader processes are killed or stopped, and holders throttled to an eighth. |
+| Bursts | Eight queries at a time are stopped and resumed four times. Their totals fit in the state record, and each has its own mapped arrays, one of which every chunk modifies. Most faults hit the leader, also its process alone. |
+| Rounds | A site of 14 workers ends 22 MB queries under faults of workers and sub-masters. |
+
+**No view was wrong, no coverage went down, no confirmed query or derived file was lost, and no lag exceeded 10 s.** Four duplicates started after their save, the latest by 0.5 s.
+The scripts count no gap during a partition or a cut link. "History" counts all gaps, but only of 20 MB results.
+
+| Commit | Run, masters | Faults | Views | Maximum lag (s) | Gaps over 5 s (longest) | Load average | The longest gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ad732007 | Standard, 3 | 26 | 810 | 1.8 | 3 (6.9 s) | 28 | Two masters were killed at once. |
+| ad732007 | Readers, 3 | 31 | 765 | 0.9 | 2 (6.3 s) | 23 | A site's only worker was killed twice in a row. |
+| ad732007 | Merges, 1 | 26 | 303 | 0.6 | 0 | 56 | |
+| ad732007 | Bursts, 5 | 30 | 1,445 | 1.4 | 2 (6.5 s) | 82 | Two successive leaders were killed. **The run failed:** the script modified a filled table, which livehist refuses, and resumed without end. |
+| edb5c3d6 | History, long, 3 | 46 | 1,726 | 3.4 | 4 (9.2 s) | 15 to 58 | A site was killed, a link slowed and a master paused. A first view took 7.1 s without a fault, for an unknown reason. |
+| edb5c3d6 | Bursts, 5 | 33 | 706 | 2.6 | 0 | 16 | **The run failed:** cached code filled the workers' disks. |
+| b8345159 | Large, 3 | 16 | 805 | 2.2 | Not counted (9.8 s) | 32 | A short writing query, while a site was down and three workers restarted; the cores were 96% busy. |
+| b8345159 | Bursts, 5, larger disks | 32 | 1,025 | 2.1 | 1 (5.2 s) | 29 | The leader was killed after 2.5 s, and the next term began 1.3 s later. |
+| e0221b05 | Readers, 1 | 15 | 1,240 | 0.1 | 0 | 28 | |
+| e0221b05 | Rounds, 3 | 22 | 287 | 0.4 | 0 | 23 | |
+| e0221b05 | History, pools, 5 | 56 | 1,310 | 8.1 | 8 (10.4 s) | 20 to 39 | Three masters failed in turn, two with empty disks, and then a site was cut off. |
+| 563217af | Bursts, 3 | 43 | 1,718 | 2.1 | 3 (5.2 s) | 42 | The leader was paused twice, too briefly for a takeover. Then its process hung, and the next term began 2.1 s later. |
+| 563217af | Skims and friends, 3 | 38 | 859 | 2.9 | 0 | 19 | |
+| aa0a60f4 | Bursts, 5, the small disks again | 32 | 953 | 1.6 | 0 | 26 | |
+| aa0a60f4 | History, long, 3 | 46 | 1,776 | 7.6 | 5 (8.8 s) | 35 to 40 | A master, a worker and a sub-master were down. |
+| aa0a60f4 | Standard, 3 | 24 | 800 | 0.4 | 2 (10.7 s) | 27 | The leader was paused for 7 s, and its successor killed meanwhile, so no majority could vote for 4 s. |
+| aa0a60f4 | Readers, 3 | 28 | 757 | 1.2 | 0 | 23 | |
+| aa0a60f4 | Rounds with frequent epochs, 1 | 28 | 307 | 0.5 | 0 | 25 | |
+| aa0a60f4 | History, pools, 5 | 56 | 1,540 | 5.2 | 6 (17.9 s) | 23 | A site was down for 11 s; then a link was slowed and two masters were killed. |
+
+**Finished queries' code filled the workers' disks for good,** also at a0177ffa. A worker kept 2 GiB of it whatever the free space, so about 55 edits with 2 MB tables
+filled 150 MB, and every new analysis failed. 08f363a0 evicts it for new code. It does not yet for derived files: after 12 edits with 20 MB tables on that disk, a skim of 40 MB fails.
+
+A review of the fault tests since a0177ffa led to two changes, in edb5c3d6:
+
+| Test | Weakness | Change |
+| --- | --- | --- |
+| A commit before the fsync of every part | The planted bug is sought in 300 seeds instead of 34, so the seeds that run without it might all miss it. | The detecting seed also runs without the planted bug. |
+| `is_unstartable` | After any fault of a master, it accepted "cannot store a derived file" although no disk was full. | A worker's disk must be full. |
+
+The other changes are as strict. The failover's gap is now tested at seven phases that include the old one, and remains an expected failure without the hang detector.
+The drain's script kept its limits as a cluster test. The tests of omitted skims expect more refusals. A straggler still delays the final batch, but by design no longer the round.
+A sample of a 2 GB result near its end waits 36 s instead of 24, which no promise covers.
+
+Not run: several machines, power losses, results above 22 MB, reads over HTTP or XRootD, correction sets, and faults in the registration of many files.
