@@ -593,7 +593,7 @@ A model that wrote none of the code ran these checks, one at a time on five core
 | Bursts | Eight queries at a time are stopped and resumed four times. Their totals fit in the state record, and each has its own mapped arrays, one of which every chunk modifies. Most faults hit the leader, also its process alone. |
 | Rounds | A site of 14 workers ends 22 MB queries under faults of workers and sub-masters. |
 
-**No view was wrong, no coverage went down, no confirmed query or derived file was lost, and no lag exceeded 10 s.** Four duplicates started after their save, the latest by 0.5 s.
+**No view was wrong, no coverage went down, no confirmed query or derived file was lost, and no lag exceeded 10 s.** Five duplicates started after their save, the latest by 0.5 s.
 The scripts count no gap during a partition or a cut link. "History" counts all gaps, but only of 20 MB results.
 
 | Commit | Run, masters | Faults | Views | Maximum lag (s) | Gaps over 5 s (longest) | Load average | The longest gap |
@@ -617,6 +617,7 @@ The scripts count no gap during a partition or a cut link. "History" counts all 
 | aa0a60f4 | Readers, 3 | 28 | 757 | 1.2 | 0 | 23 | |
 | aa0a60f4 | Rounds with frequent epochs, 1 | 28 | 307 | 0.5 | 0 | 25 | |
 | aa0a60f4 | History, pools, 5 | 56 | 1,540 | 5.2 | 6 (17.9 s) | 23 | A site was down for 11 s; then a link was slowed and two masters were killed. |
+| bf575381 | Bursts, skims and scans under all faults, 3 | 24 | 1,133 | 2.1 | 0 | 26 | |
 
 **Finished queries' code filled the workers' disks for good,** also at a0177ffa. A worker kept 2 GiB of it whatever the free space, so about 55 edits with 2 MB tables
 filled 150 MB, and every new analysis failed. 08f363a0 evicts it for new code. It does not yet for derived files: after 12 edits with 20 MB tables on that disk, a skim of 40 MB fails.
