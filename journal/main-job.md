@@ -92,3 +92,15 @@ The slots alone still take 2.1 s. The interpreter has 41%, 45% and 24% of the li
 | 16-bit indexes for the gathers of combinations | Not kept: 3 to 6% of the heavy chunk alone, and within the noise in the job. |
 | A gather and its arithmetic in blocks that fit the cache | Not kept: 2 to 3%. |
 | Evaluating whole expressions lazily, in blocks | A prototype halved the time per triplet, from 20 to 10 ns, which would save about 0.2 s. Not built: errors would be raised at another line. |
+
+## aa0a60f4 against 94c0d2c
+
+Three alternating runs with `--seed 48` on an idle 32-core AMD EPYC VM. 0.1.0 (94c0d2c) uses one client process, and the current version (aa0a60f4) a new one per analysis. Seconds:
+
+| Version | Light | Typical | Heavy | Sum | Sum of the first runs | Registration |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 0.48 | 1.99 | 1.78 | 4.31 (4.09 to 4.34) | 4.89 (4.70 to 5.32) | 0.34 |
+| Current | 0.45 | 1.92 | 1.78 | 4.15 (3.95 to 4.23) | 5.53 (4.89 to 6.22) | 0.35 |
+
+In order, the sums were 4.31, 4.09 and 4.34 s against 4.15, 3.95 and 4.23 s: 2 to 4% less in each pair, with overlapping ranges. 94c0d2c took 3.42 s in an earlier series on another VM
+with other data, so only figures within one series are comparable. The target of 2.5 s is missed.

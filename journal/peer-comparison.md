@@ -56,7 +56,7 @@ This is the first run in which every engine warms up on every query.
 The release's comparison flattered livehist in three ways: every peer reopened its files in each query, the cluster had one
 worker, and the means omitted Q2, Q3 and Q8. With its trees kept open, uproot runs Q1 on wide files in 52 ms instead of 2.9 s.
 
-Both commits ran alternately with four workers of four slots, by the method of docs/benchmarks.md, whose figures against peers
+Both commits ran alternately with four workers of four slots, by the method of docs/benchmarks.md. The figures published with 0.0.3
 are this run's. A time limit ended it in the third round. Milliseconds by round, on wide files:
 
 | Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean | Mean of first runs |
@@ -213,7 +213,7 @@ links are emulated at 40 ms and 1 Gbit/s. Seconds on an idle 32-core AMD EPYC VM
 | --- | --- | --- | --- |
 | 0.33 (0.32 to 0.35) | 1.69 (1.62 to 1.75) | 1.27 (1.15 to 1.42) | 3.29 (3.09 to 3.52) |
 
-## Every ADL query behind the means in docs/benchmarks.md
+## Every ADL query with version 0.0.3
 
 Milliseconds from submission to result of a warm run, in round 1 / round 2. Means are geometric. Wide files:
 
@@ -244,3 +244,91 @@ A compiled analysis's first run includes its compilation, and Q1 is also the clu
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | livehist, awkward | 247 / 296 | 152 / 178 | 143 / 253 | 132 / 183 | 252 / 299 | 513 / 573 | 276 / 392 | 428 / 467 |
 | livehist, compiled | 326 / 442 | 245 / 316 | 239 / 362 | 257 / 320 | 512 / 792 | 786 / 1,090 | 680 / 1,025 | 1,033 / 1,688 |
+
+## The ADL figures published with version 0.0.3
+
+coffea, the uproot pool and the column cache have not been measured since.
+
+```sh
+python -m benchmarks.peers --seed 47 --root-python /path/to/python-with-root   # about 30 minutes and 12 GB of files
+```
+
+Milliseconds from submission to result, in round 1 / round 2, as geometric means of all eight queries.
+The section above lists each query.
+
+| Engine | Wide files | First runs | Narrow files | First runs |
+| --- | --- | --- | --- | --- |
+| livehist, awkward | 222 / 281 | 239 / 306 | 501 / 688 | 558 / 746 |
+| The same with the column cache | 217 / 240 | 240 / 268 | 500 / 573 | 549 / 602 |
+| livehist, compiled | 186 / 251 | 439 / 628 | 342 / 453 | 635 / 822 |
+| uproot, open trees | 162 / 169 | 181 / 183 | 502 / 535 | 593 / 614 |
+| uproot pool | | | 497 | 556 |
+| RDataFrame | 373 / 619 | 450 / 692 | 787 / 1,246 | 851 / 1,415 |
+| coffea | 4,596 | 5,031 | 1,019 | 2,243 |
+
+No query took livehist less than 0.1 s, so uproot with open trees is faster on Q1 to Q4. Warm compiled analyses are faster
+than every peer on Q6 to Q8. Against the fastest peer of each query, awkward code runs at 0.6 to 0.8x, and compiled
+analyses at 0.7 to 1.2x, which **misses their targets** of 3x (wide) and 2x (narrow).
+
+On wide files, coffea and RDataFrame parse each file's metadata in every query. The table omits what is done once:
+livehist registers those files in 0.22 to 0.28 s with `wait_for_hashes=False`, and uproot opens their trees in 3.5 to 4.0 s.
+
+The typical query, a dimuon selection with 20 MB of histograms over the wide files, takes 1.29 s (first run 1.75 s) against
+coffea's 5.58 s (9.21 s), in one run each. livehist's processes peak at 3.75 GB of proportional set size (`--sections memory`).
+
+Each engine is pinned to the same 16 cores of an otherwise idle machine, with its daemons and client. Each round starts
+the engines anew. Warm runs are repeated until they total 0.5 s. **There are only two rounds, and one for coffea and the
+uproot pool.** The host was contended in the second. Every result is compared with plain uproot: livehist's awkward
+counts must be equal, while other engines differ by float32 rounding, in at most 106 of 32 million events.
+
+| Item | Settings |
+| --- | --- |
+| Wide files | 128 zstd files of 40,000 events and 1,000 branches, 73 MB each |
+| Narrow files | 64 zstd files of 500,000 events and 24 branches, 43 MB each |
+| All Python engines | The same [awkward code](../examples/adl_awkward.py), with the fastest chunk size of 100,000, 250,000 and 500,000 |
+| livehist | Four workers of four slots, which log and commit every batch; [fast paths](../docs/user/performance.md#fast-paths) on. For the column cache, remove `node_settings` in `benchmarks/engines/livehist_cluster.py`. |
+| coffea 2026.9.0 on Dask | `BaseSchema`, a branch filter, memory-mapped files, cached entry counts, uncompressed results, allocator and garbage collector tuning, the fastest reduction fan-in |
+| uproot | A process pool with memory-mapped files, a branch list and the same tuning. With open trees, each process keeps an equal share of them between queries. |
+| RDataFrame of ROOT 6.38.04 | Typed C++ compiled beforehand with `-O3 -march=native`; implicit multithreading with the faster of two task counts |
+
+## Every ADL query behind the means in docs/benchmarks.md
+
+At aa0a60f4, with `--seed 48` and ROOT 6.40. Milliseconds in round 1 / 2 / 3; means are geometric. The vCPUs waited for the host for 29, 3 and 10 s, and round 1 also generated the files.
+Against the fastest peer, awkward code runs at 0.62x (wide) and 0.78x (narrow), and compiled analyses at 0.60x and 0.99x, which misses the target of 2x.
+Warm Q1 on wide files takes 151 to 176 ms as awkward code and 184 to 389 ms compiled, against uproot's 49 to 55 ms. This fixed cost was not profiled here.
+
+Wide files, warm:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 176 / 154 / 151 | 211 / 179 / 175 | 215 / 181 / 181 | 199 / 181 / 169 | 264 / 235 / 215 | 608 / 530 / 479 | 373 / 335 / 345 | 430 / 372 / 371 | 283 / 247 / 239 |
+| livehist, compiled | 389 / 206 / 184 | 234 / 232 / 205 | 244 / 243 / 225 | 252 / 244 / 202 | 286 / 267 / 257 | 407 / 365 / 337 | 324 / 314 / 279 | 369 / 295 / 275 | 307 / 267 / 241 |
+| uproot, open trees | 55 / 49 / 50 | 75 / 85 / 70 | 69 / 78 / 72 | 64 / 65 / 65 | 270 / 213 / 208 | 815 / 647 / 610 | 467 / 397 / 377 | 509 / 446 / 411 | 177 / 164 / 154 |
+| RDataFrame | 302 / 260 / 259 | 377 / 306 / 293 | 467 / 343 / 325 | 392 / 281 / 265 | 503 / 382 / 343 | 677 / 568 / 448 | 698 / 656 / 545 | 620 / 524 / 444 | 485 / 393 / 353 |
+
+Wide files, first runs:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 323 / 337 / 277 | 214 / 174 / 186 | 241 / 194 / 187 | 187 / 190 / 169 | 280 / 249 / 237 | 600 / 571 / 511 | 378 / 354 / 360 | 439 / 381 / 368 | 311 / 283 / 267 |
+| livehist, compiled | 455 / 455 / 382 | 346 / 335 / 293 | 367 / 388 / 328 | 352 / 368 / 338 | 788 / 680 / 624 | 1,116 / 1,116 / 994 | 942 / 786 / 746 | 1,496 / 1,393 / 1,268 | 631 / 606 / 540 |
+| uproot, open trees | 60 / 51 / 52 | 90 / 83 / 73 | 90 / 85 / 78 | 68 / 69 / 89 | 269 / 232 / 238 | 833 / 675 / 579 | 463 / 406 / 396 | 522 / 427 / 431 | 191 / 169 / 168 |
+| RDataFrame | 898 / 666 / 656 | 400 / 351 / 318 | 510 / 383 / 349 | 423 / 322 / 313 | 572 / 431 / 376 | 781 / 580 / 514 | 804 / 714 / 601 | 728 / 640 / 518 | 614 / 489 / 439 |
+
+Narrow files, warm:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 202 / 193 / 169 | 368 / 348 / 307 | 417 / 381 / 330 | 307 / 292 / 280 | 595 / 542 / 455 | 2,764 / 2,925 / 2,301 | 1,095 / 1,075 / 942 | 1,114 / 1,192 / 838 | 610 / 592 / 501 |
+| livehist, compiled | 217 / 225 / 187 | 323 / 318 / 271 | 412 / 421 / 337 | 334 / 347 / 290 | 469 / 479 / 390 | 1,076 / 1,060 / 940 | 778 / 781 / 547 | 599 / 638 / 487 | 467 / 476 / 385 |
+| uproot, open trees | 49 / 52 / 46 | 176 / 172 / 156 | 298 / 281 / 255 | 198 / 192 / 187 | 832 / 857 / 711 | 4,767 / 4,639 / 4,594 | 1,843 / 1,690 / 1,467 | 1,756 / 1,645 / 1,279 | 533 / 520 / 463 |
+| RDataFrame | 222 / 241 / 181 | 482 / 573 / 425 | 659 / 820 / 674 | 394 / 511 / 361 | 825 / 1,034 / 772 | 1,863 / 2,110 / 1,511 | 2,527 / 2,633 / 1,817 | 1,498 / 1,575 / 1,047 | 796 / 922 / 672 |
+
+Narrow files, first runs:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 431 / 401 / 317 | 380 / 363 / 329 | 455 / 443 / 357 | 335 / 353 / 297 | 619 / 559 / 532 | 2,696 / 2,605 / 2,416 | 1,222 / 1,200 / 880 | 1,200 / 1,146 / 993 | 705 / 680 / 578 |
+| livehist, compiled | 551 / 492 / 447 | 520 / 466 / 386 | 557 / 547 / 500 | 488 / 534 / 400 | 1,021 / 1,031 / 791 | 1,743 / 1,871 / 1,499 | 1,299 / 1,378 / 1,122 | 1,781 / 1,922 / 1,430 | 867 / 875 / 711 |
+| uproot, open trees | 106 / 111 / 107 | 194 / 220 / 167 | 304 / 302 / 240 | 253 / 238 / 206 | 970 / 967 / 796 | 4,869 / 5,436 / 4,553 | 2,192 / 1,894 / 1,440 | 1,954 / 1,796 / 1,511 | 650 / 649 / 537 |
+| RDataFrame | 502 / 609 / 518 | 521 / 608 / 440 | 720 / 903 / 609 | 378 / 491 / 353 | 772 / 1,010 / 739 | 1,695 / 2,209 / 1,415 | 2,190 / 2,576 / 1,832 | 1,512 / 1,577 / 1,170 | 863 / 1,051 / 759 |
