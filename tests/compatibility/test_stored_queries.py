@@ -19,7 +19,7 @@ from tests.package_index import write_wheel
 EVENT_COUNT = 200
 
 
-@pytest.fixture(scope="module", params=["2d79583", "0b0f531", "188a457", "94c0d2c", "b0e2cbc", "a0177ff"])
+@pytest.fixture(scope="module", params=["2d79583", "0b0f531", "188a457", "94c0d2c", "b0e2cbc", "a0177ff", "a3e04bf"])
 def release(request):
     return request.param
 
