@@ -21,6 +21,7 @@ import livehist
 from benchmarks.full_size.analysis import watch_query
 from benchmarks.full_size.bare_loop import measure_scan
 from benchmarks.full_size.data import CLUSTER_SIZE, DATASET, FILES_PER_WORKER, count_sites, link_files, write_sources
+from benchmarks.full_size.lost_copies import SavedCopies
 from benchmarks.full_size.saved_ranges import count_repeated_calls, iter_log_records
 from benchmarks.full_size.skim import check_skim
 from benchmarks.processes import start_analyst, start_cluster
@@ -72,6 +73,8 @@ def parse_arguments(argv):
     check = add_command("check-saved", check_saved_ranges)
     check.add_argument("record", type=Path, help="from --record-directory")
     check.add_argument("logs", type=Path, nargs="+", help="the execution logs of all workers, which may be gzipped")
+    check.add_argument("--copy-logs", type=Path, nargs="+", default=[], help="of a skim: `copy_log` of all nodes")
+    check.add_argument("--dead-nodes", nargs="+", default=[], help="the names of the nodes that were killed")
     local.add_argument("--worker-settings", type=json.loads, default=LOCAL_WORKER_SETTINGS, help="a JSON object")
     return parser.parse_args(argv)
 
@@ -96,12 +99,21 @@ def print_scan_rates(arguments):
 
 
 def check_saved_ranges(arguments):
-    """Fail if a worker has processed events again after a view had shown them."""
-    records = iter_log_records(arguments.logs, arguments.record.stem)
-    calls = count_repeated_calls(np.load(arguments.record)["shown_times"], records)
+    """Fail if a worker has processed events again after a view had shown them, unless all their copies were lost."""
+    shown_times, query_id = np.load(arguments.record)["shown_times"], arguments.record.stem
+    records = list(iter_log_records(arguments.logs, query_id))
+    calls = count_repeated_calls(shown_times, records)
     print(f"{calls.call_count:,} calls, {calls.repeated_count:,} repeated, {len(calls.redone)} of saved events")
-    print(*calls.redone[:10], sep="\n")
-    sys.exit(bool(calls.redone))
+    copies = SavedCopies(shown_times, records, iter_log_records(arguments.copy_logs, query_id), arguments.dead_nodes)
+    if arguments.copy_logs:
+        for (holder_count, live_count), chunk_count in sorted(copies.count_holders().items()):
+            print(f"{chunk_count:,} chunks had {holder_count} holders when shown, of which {live_count} survived")
+    violation_count = 0
+    for call in calls.redone:
+        explanation = copies.explain_call(call)
+        violation_count += not explanation.is_allowed
+        print("all copies were lost:" if explanation.is_allowed else "violation of P2:", call, explanation)
+    sys.exit(violation_count > 0)
 
 
 def print_timeline(settings, query_id):

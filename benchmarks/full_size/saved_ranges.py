@@ -25,6 +25,11 @@ def _get_clusters(file, start, stop):
     return parse_file_index(file), slice(start // CLUSTER_SIZE, -(-stop // CLUSTER_SIZE))
 
 
+def get_shown_time(shown_times, record):
+    """Return the Unix time of the first view with any of the events of the log record, or infinity."""
+    return shown_times[_get_clusters(record["file"], record["start"], record["stop"])].min(initial=np.inf)
+
+
 class SavedRanges:
     """`shown_times` has the Unix time of the first view of each cluster of each file."""
 
@@ -54,8 +59,8 @@ def count_repeated_calls(shown_times, records):
     ranges, is_logged, redone = [], np.zeros(shown_times.shape, bool), []
     for record in records:
         ranges.append((record["file"], record["start"], record["stop"]))
-        is_logged[clusters := _get_clusters(*ranges[-1])] = True
-        if (delay := record["time"] - shown_times[clusters].min(initial=np.inf)) > DUPLICATE_SECONDS:
+        is_logged[_get_clusters(*ranges[-1])] = True
+        if (delay := record["time"] - get_shown_time(shown_times, record)) > DUPLICATE_SECONDS:
             redone.append(record | {"delay": round(float(delay), 1)})
     if absent_count := np.count_nonzero(np.isfinite(shown_times) & ~is_logged):
         raise AssertionError(f"the logs have no call for {absent_count} shown clusters")

@@ -439,6 +439,7 @@ class Executor:
             "file": chunk.file.name,
             "start": chunk.start,
             "stop": chunk.stop,
+            "rank": chunk.rank,  # The names of the chunk's derived files begin with it.
         }
         with suppress(OSError):  # A full disk must not stop the analysis.
             os.write(self._log_descriptor, msgspec.json.encode(record) + b"\n")

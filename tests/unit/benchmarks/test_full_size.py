@@ -1,6 +1,7 @@
 """The full-size benchmark's files, limit and check of views."""
 
 import copy
+import json
 
 import numpy as np
 import pytest
@@ -8,7 +9,9 @@ import pytest
 import livehist
 from benchmarks.full_size.analysis import ViewChecker, build_edited_analysis
 from benchmarks.full_size.bare_loop import measure_scan
+from benchmarks.full_size.copy_log import log_changes
 from benchmarks.full_size.data import CLUSTER_SIZE, count_sites, link_files, write_sources
+from benchmarks.full_size.lost_copies import SavedCopies
 from benchmarks.full_size.saved_ranges import SavedRanges, count_repeated_calls
 from benchmarks.full_size.skim import check_summary, compute_expected_summary
 
@@ -57,6 +60,40 @@ def test_lost_coverage_redone_events_and_absent_logs_are_found():
     assert count_repeated_calls(saved_ranges.shown_times, records) == (3, 2, [records[2] | {"delay": 3}])
     with pytest.raises(AssertionError, match="no call for 1 shown"):
         count_repeated_calls(saved_ranges.shown_times, [])
+
+
+@pytest.mark.parametrize(
+    ("stored_times", "expected_holders", "expected_live_holders", "is_allowed"),
+    [
+        ({"a": 1, "b": 2, "c": 2}, ["a", "b", "c"], [], True),
+        ({"a": 1, "b": 2, "live": 2}, ["a", "b", "live"], ["live"], False),
+        ({"a": 1, "b": 2, "live": 20}, ["a", "b"], ["live"], False),
+        ({"a": 1, "b": 20}, ["a"], [], False),
+        ({}, [], [], False),
+    ],
+)
+def test_redone_chunk_is_allowed_only_if_it_was_replicated_and_all_holders_are_dead(
+    stored_times, expected_holders, expected_live_holders, is_allowed
+):
+    first_call = {"query_id": "q", "file": "large/part000000.root", "start": 0, "stop": CLUSTER_SIZE, "rank": 8}
+    calls = [first_call | {"time": 0}, first_call | {"time": 50}]
+    records = [{"name": "0000008-old", "node": node, "stored": time} for node, time in stored_times.items()]
+    records += [{"name": name, "node": "live", "stored": time} for name, time in [("0000008-new", 51), ("0000009-", 1)]]
+    copies = SavedCopies(np.array([[10.0]]), calls, [record | {"query_id": "q"} for record in records], "abc")
+    assert copies.explain_call(calls[1]) == (expected_holders, expected_live_holders)
+    assert copies.explain_call(calls[1]).is_allowed == is_allowed
+    assert copies.count_holders() == {(len(expected_holders), expected_holders.count("live")): 1}
+
+
+def test_copy_log_has_each_stored_and_deleted_file_once(tmp_path, capsys):
+    (directory := tmp_path / "worker/derived/worker/files/q").mkdir(parents=True)
+    (directory / "part").touch()
+    copies = log_changes(tmp_path, log_changes(tmp_path, set()))
+    (directory / "part").unlink()
+    log_changes(tmp_path, copies)
+    stored, deleted = map(json.loads, capsys.readouterr().out.splitlines())
+    assert stored.pop("stored") <= deleted.pop("deleted")
+    assert stored == deleted == {"node": "worker", "query_id": "q", "name": "part"}
 
 
 def test_skim_check_finds_a_row_that_moved_to_another_file():

@@ -442,7 +442,7 @@ def test_cancellation_kills_the_executor_and_its_log_record_survives(node):
     record = json.loads((node.directory / "state/execution.jsonl").read_text().splitlines()[-1])
     assert record.pop("time") == pytest.approx(time.time(), abs=600)
     expected = {"node": "node", "job_id": "cancelled", "query_id": "query", "dataset": "dy", "file": "a.root"}
-    assert record == expected | {"start": 0, "stop": 10}
+    assert record == expected | {"start": 0, "stop": 10, "rank": 0}
 
 
 def test_caught_read_error_is_a_read_failure(node, monkeypatch):
