@@ -425,3 +425,12 @@ The 24 workers were four neighbors at each site, chosen so that every replicated
 - **The site with the most data still bounds the small files' queries.** Only 2 to 3% of the bytes of traffic and combinatorics crossed a link, while two fifths of the workers' time was idle.
 
 The three clusters took 458 core-hours: 49, 65 and 343.
+
+## Questions that need separate machines, fourth round
+
+9. Do the fixes for skims and for the slow holder remove the failures of c03f213a: the stalls beside a skim, its failed combinations, the failover's gap of 15 s, and the unreachable holder?
+   Were all copies of each recomputed chunk on dead machines? These failures appeared on 480 workers and not on 60. A size in between could pass with or without the fixes, so it would need a
+   second run with the old code, and cost as much. The cluster therefore has 480 workers, and runs only these cases.
+10. What do all rows take on 480 workers with the final source, under the same load and faults as at c03f213a?
+
+`benchmarks.full_size.copy_log` now records on every machine which derived files are on its disk, and when. `check-saved` joins that with the views and the execution logs, so it does not depend on the leader's own records.

@@ -27,7 +27,7 @@ def list_names(directory):
 
 def log_changes(state_directory, previous_copies):
     """Print the differences from `previous_copies`, and return the current ones."""
-    copies = list_copies(state_directory.glob("*/derived/*/files/*"))
+    copies = list_copies(state_directory.glob("*/*/derived/*/files/*"))
     for directory, name in sorted(copies ^ previous_copies):
         record = {"node": directory.parts[-3], "query_id": directory.name, "name": name}
         with contextlib.suppress(FileNotFoundError):
@@ -39,7 +39,7 @@ def log_changes(state_directory, previous_copies):
 
 def main(argv=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("state_directory", type=Path, help="that of the deployment, with one directory per node")
+    parser.add_argument("state_directory", type=Path, help="the one that `configure` was given")
     parser.add_argument("--once", action="store_true", help="print the current files and exit")
     arguments = parser.parse_args(argv)
     copies = log_changes(arguments.state_directory, set())

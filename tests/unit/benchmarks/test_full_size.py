@@ -86,7 +86,7 @@ def test_redone_chunk_is_allowed_only_if_it_was_replicated_and_all_holders_are_d
 
 
 def test_copy_log_has_each_stored_and_deleted_file_once(tmp_path, capsys):
-    (directory := tmp_path / "worker/derived/worker/files/q").mkdir(parents=True)
+    (directory := tmp_path / "workers/worker/derived/worker/files/q").mkdir(parents=True)
     (directory / "part").touch()
     copies = log_changes(tmp_path, log_changes(tmp_path, set()))
     (directory / "part").unlink()
