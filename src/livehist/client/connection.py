@@ -31,6 +31,7 @@ OVERDUE_SECONDS = 1.0
 MAX_UNPROBED_WAIT_SECONDS = 0.5  # Of a long poll. A silent leader has a successor by the time that it is overdue.
 PROBE_INTERVAL = 0.25
 PROBE_TIMEOUT = 3.0
+MAX_PROBE_INTERVAL = 0.75  # An unanswered probe is then repeated on another connection, since an idle one may be dead.
 MAX_FOLLOWER_SILENCE_SECONDS = 1.5  # The leader can answer the same request.
 # A call on which no byte moves for this long is repeated, with twice the timeout, even if the leader is the same.
 INITIAL_CALL_TIMEOUT = 10.0
@@ -68,6 +69,7 @@ class LeaderConnection:
         self._reconnect_timeout = reconnect_timeout
         self._probes: dict[str, tuple[float, Future[None]]] = {}
         self._unreachable_addresses: set[str] = set()
+        self._answer_times: dict[str, float] = {}  # Of the last probe, by address.
         self._is_relayed = False  # Whether `_leader` is a follower that forwards requests.
         self._failed_address: str | None = None  # That of the last call, if it has failed.
         self._lock = threading.Lock()
@@ -146,7 +148,8 @@ class LeaderConnection:
                 raise
             finally:
                 call.cancel()  # An abandoned call would still download its response.
-            wait(self._probe_masters(), PROBE_INTERVAL)
+            if self._leader == address:
+                wait(self._probe_masters(), PROBE_INTERVAL)
             if self._leader == address:
                 time.sleep(PROBE_INTERVAL)
                 if self._is_relayed:  # The first probe has made another follower ask for a permit.
@@ -200,7 +203,7 @@ class LeaderConnection:
         return call.result()
 
     def _probe_masters(self, excluded_address: str | None = None) -> list[Future[None]]:
-        """Ask the masters for the leader in parallel: each at most once at a time, and once per `PROBE_INTERVAL`."""
+        """Ask the masters for the leader in parallel: each at most once per `PROBE_INTERVAL`."""
         if self._pid != os.getpid():  # A forked process lacks the threads of these probes, and of any lock holder.
             self._pid, self._probes, self._lock = os.getpid(), {}, threading.Lock()
         with self._lock:
@@ -208,17 +211,19 @@ class LeaderConnection:
             addresses = [address for address in self._addresses if address != excluded_address]
             for address in addresses:
                 started_at, probe = self._probes.get(address, (0.0, None))
-                if probe is None or (probe.done() and now - started_at >= PROBE_INTERVAL):
+                if probe is None or now - started_at >= (PROBE_INTERVAL if probe.done() else MAX_PROBE_INTERVAL):
                     self._probes[address] = now, run_in_thread(self._probe_master, address)
             return [self._probes[address][1] for address in addresses]
 
     def _probe_master(self, address: str) -> None:
-        request = GetLeader(list(self._unreachable_addresses))
+        request, started_at = GetLeader(list(self._unreachable_addresses)), time.monotonic()
         try:
             answer = self._caller.call(address, request, timeout=PROBE_TIMEOUT).get_message(Leader)
         except UnavailableError:
-            self._unreachable_addresses.add(address)
+            if self._answer_times.get(address, -math.inf) < started_at:
+                self._unreachable_addresses.add(address)
             raise
+        self._answer_times[address] = time.monotonic()
         self._unreachable_addresses.discard(address)
         with self._lock:
             if len(answer.master_addresses) <= 1:

@@ -76,6 +76,7 @@ class FlushSchedule:
         self.max_sample_interval = MAX_SAMPLE_INTERVAL_SECONDS
         self.statistics = FlushStatistics()
         self._job = job
+        self._is_new = not job.usage.chunk_count  # Otherwise its next view is already due.
         self._sampled_times = sampled_times
         self._sites: defaultdict[str, _Site] = defaultdict(lambda: _Site(FlushOrder(term)))
         self._sites_to_notify: dict[str, None] = {}
@@ -83,6 +84,7 @@ class FlushSchedule:
         self._first_outputs_at = self._epoch_started_at = self._stall_checked_at = math.inf  # Until its first outputs.
         self._epoch_slot_seconds = self._stall_slot_seconds = job.usage.slot_seconds  # The values at those times.
         self._turn_started_at = -math.inf  # That of the last periodic epoch of one site.
+        self._large_epoch_at = self._batch_received_at = -math.inf  # The last of any site.
         self._draining_since = math.inf
         self._straggler_epoch_count = 0
         self._sample_site = ""  # That of the last sample, until its batch arrives.
@@ -100,7 +102,7 @@ class FlushSchedule:
         return sum(site.expected_bytes for site in self._sites.values() if now < site.deadline)
 
     def record_batch(self, site: str, now: float) -> None:
-        self._sites[site].deadline = -math.inf
+        self._sites[site].deadline, self._batch_received_at = -math.inf, now
         if site == self._sample_site:
             self._sample_site, sampled_at = "", self._sites[site].sampled_at
             interval = max(MAX_SAMPLE_INTERVAL_SECONDS, (now - sampled_at) / MAX_SAMPLE_DUTY_CYCLE)
@@ -121,7 +123,7 @@ class FlushSchedule:
         self._first_outputs_at = min(self._first_outputs_at, now)
         if self._epoch_started_at == math.inf:
             self._epoch_started_at = self._stall_checked_at = now
-            self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8
+            self._next_sample_at = now + min(1.0, self._job.spec.options.view_interval) / 8 * self._is_new
             if self._is_draining():  # It ends sooner without a live view.
                 self._next_sample_at += min(1.0, 2 * estimate_transfer_seconds(result_bytes))
         flush_interval = self._job.spec.options.flush_interval
@@ -133,8 +135,8 @@ class FlushSchedule:
             site = self._sites[name]
             site.epoch_count += 1
             site.flushed_at, site.flushed_slot_seconds = now, self._job.usage.slot_seconds
-            if is_large:  # Its batch gives the next view.
-                self._next_sample_at = max(self._next_sample_at, now + self.max_sample_interval)
+            if is_large:
+                self._large_epoch_at = now
         elif self._is_sample_due(now) and (self.needs_large_samples or not is_large):
             self._next_review_at = now + min(MAX_SAMPLE_INTERVAL_SECONDS, job_count / MAX_SAMPLES_PER_SECOND)
             self._order_sample({name: report for name, report in reports.items() if name not in silent_sites}, now)
@@ -162,11 +164,16 @@ class FlushSchedule:
                 self._send_order(name, replace(order, epoch=epoch, is_draining=is_draining), now)
 
     def _is_sample_due(self, now: float) -> bool:
-        """A huge sample is postponed if its commit would still be running when the final batch arrives."""
+        """An epoch replaces a sample unless its batch is late.
+
+        A huge sample is postponed if its commit would still be running when the final batch arrives.
+        """
         is_huge = self.sample_bytes > MAX_SAMPLE_INTERVAL_SECONDS * MAX_SAMPLE_BYTES_PER_SECOND
         seconds = self._sample_cycle_seconds or self.sample_bytes / SUBMASTER_BYTES_PER_SECOND / MAX_SAMPLE_DUTY_CYCLE
         is_ending = is_huge and self._job.finish_seconds < seconds
-        return now >= self._next_sample_at + is_ending * MAX_POSTPONED_CYCLES * seconds
+        replaced_at = self._large_epoch_at if is_huge else min(self._large_epoch_at, self._batch_received_at)
+        due_at = max(self._next_sample_at, replaced_at + self.max_sample_interval)
+        return now >= due_at + is_ending * MAX_POSTPONED_CYCLES * seconds
 
     def _is_draining(self) -> bool:
         """Return whether every chunk that can be read has started, so that an idle site will get no other."""

@@ -21,6 +21,7 @@ from livehist.model.client_messages import (
     GetLeader,
     GetRequestSequence,
     Leader,
+    ListDatasets,
     MissingArtifacts,
     Mutation,
     Queries,
@@ -91,6 +92,18 @@ def test_call_leaves_a_silent_leader_for_one_that_the_url_omits(masters, client)
     masters.silent_addresses, masters.leader = {"a:1", "b:1"}, "c:1"
     assert client.list_datasets() == []
     assert [address for address, _ in masters.requests] == ["c:1"]
+
+
+def test_unanswered_probe_is_repeated_on_another_connection(monkeypatch, masters, client):
+    def lose_first_probe(address, message, *arguments, **keywords):
+        if address == "c:1" and next(probe_indexes) == 0:
+            masters.closed.wait()
+        return call(address, message, *arguments, **keywords)
+
+    call, probe_indexes = masters.call, itertools.count()
+    monkeypatch.setattr(connection, "MAX_PROBE_INTERVAL", 0.05)
+    masters.call, masters.silent_addresses, masters.leader = lose_first_probe, {"a:1"}, "c:1"
+    assert client._connection.call(ListDatasets(), deadline=time.monotonic() + 60).message == Datasets([])
 
 
 @pytest.mark.parametrize("is_leader_silent", [False, True])

@@ -121,6 +121,23 @@ def test_sites_supply_samples_in_turn(result_bytes, expected_count):
     assert [order.sample for order in orders] == pytest.approx([expected_count] * 2, rel=0.05, abs=0.5)
 
 
+@pytest.mark.parametrize(("epoch_seconds", "expected_times"), [(0.0, []), (10.0, [6.75])])
+def test_epoch_replaces_a_sample_unless_its_batch_is_late(epoch_seconds, expected_times):
+    """The last sample before the first epoch is at 5.25 s, and that epoch starts at 6.5 s."""
+    job, schedule = start_schedule()
+    schedule.max_sample_interval, sample_times = 1.5, []
+    for now in (tick / 4 for tick in range(2, 32)):
+        job.usage.slot_seconds += 25
+        schedule.tick(1, now)
+        if sum(schedule.get_order(name).sample for name in CHUNKS_BY_SITE) > len(sample_times):
+            sample_times.append(now)
+            schedule.record_batch("b", now)
+        if now == 6.5 + epoch_seconds:
+            schedule.record_batch("a", now)
+    assert schedule.get_order("a").epoch == 1
+    assert [now for now in sample_times if now > 6] == expected_times
+
+
 def test_jobs_sample_different_sites():
     sampled_times = defaultdict(float)
     orders = [run_schedule(*start_schedule(sampled_times=sampled_times), 1, slot_count=100) for _ in range(2)]

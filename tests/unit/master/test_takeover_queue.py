@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 from livehist.master.queries.takeover_queue import MAX_CONCURRENT_TURNS, defer_large_queries, resume_in_turns
 from livehist.storage.blobs.names import BlobProperties, format_blob_name
@@ -12,7 +13,7 @@ class FakeCommitter:
     def __init__(self, committed_at, byte_count=20_000_000):
         blobs = [format_blob_name("query", 0, BlobProperties(1, byte_count, 0))]
         self.query = SimpleNamespace(
-            state=SimpleNamespace(blobs=blobs, info=SimpleNamespace(committed_at=committed_at))
+            state=SimpleNamespace(blobs=blobs, info=SimpleNamespace(committed_at=committed_at)), presume_watcher=Mock()
         )
         self.is_deferred = False
         self.commit = asyncio.Event()
@@ -29,6 +30,7 @@ async def test_oldest_watched_view_is_first_and_small_results_do_not_wait():
     newest, oldest, unwatched, small = FakeCommitter(100), FakeCommitter(97), FakeCommitter(70), FakeCommitter(96, 1000)
     assert defer_large_queries([newest, unwatched, small, oldest]) == [oldest, newest, unwatched]
     assert newest.is_deferred and not small.is_deferred
+    assert [item.query.presume_watcher.called for item in (newest, oldest, small, unwatched)] == [True] * 3 + [False]
 
 
 @run_with_virtual_clock

@@ -53,6 +53,7 @@ MAX_CONCURRENT_PARTS = 5  # Of one commit's blobs. One of the blob store's permi
 MAX_INLINE_TOTAL_BYTES = 16 << 10  # A new leader reads those of all running queries before it answers.
 FINAL_INLINE_FACTOR = 4  # For a total that completes its query, and is inline only briefly.
 WATCH_SECONDS = 15.0  # A query counts as watched for this long after a request for its progress.
+PRESUMED_WATCH_SECONDS = 3.0
 
 
 class QueryStorage(NamedTuple):
@@ -107,6 +108,7 @@ class StoredQuery:
         self._store, self._blobs, self._retention_seconds, self._get_commit_time, self.results = storage
         self._committed = asyncio.Event()
         self._is_valid = True
+        self._is_watcher_presumed = False
 
     @classmethod
     def decode_records(cls, definition: bytes, state: bytes, storage: QueryStorage) -> Self:
@@ -175,7 +177,13 @@ class StoredQuery:
         return [*self.state.blobs, *self.definition.blobs_by_digest.values(), *manifests]
 
     def record_watcher(self) -> None:
-        self.watched_until = get_time() + WATCH_SECONDS
+        if self._is_watcher_presumed and not self.status.is_final:
+            self.record_event("first request of a watcher to the new leader")
+        self.watched_until, self._is_watcher_presumed = get_time() + WATCH_SECONDS, False
+
+    def presume_watcher(self) -> None:
+        """Count as watched while clients search for the new leader."""
+        self.watched_until, self._is_watcher_presumed = get_time() + PRESUMED_WATCH_SECONDS, True
 
     def record_event(self, text: str) -> None:
         del self.timeline[MAX_TIMELINE_EVENTS - 1 :]

@@ -18,17 +18,18 @@ MAX_WATCHED_AGE_SECONDS = 10.0  # A query whose commit is this much older than t
 
 
 def defer_large_queries(committers: Collection[Committer]) -> list[Committer]:
-    """Return those of `committers` that must now wait for `resume_in_turns`, in the order of their turns."""
+    """Return those of `committers` that must now wait for `resume_in_turns`, in the order of their turns.
 
-    def compute_sort_key(committer: Committer) -> tuple[bool, float]:
-        committed_at = committer.query.state.info.committed_at
-        return committed_at < newest_time - MAX_WATCHED_AGE_SECONDS, committed_at
-
-    large = [item for item in committers if sum_blob_bytes(item.query.state.blobs) >= MIN_BULK_BYTES]
-    newest_time = max((item.query.state.info.committed_at for item in large), default=0.0)
-    for committer in large:
-        committer.is_deferred = True
-    return sorted(large, key=compute_sort_key)
+    A query with a recent commit counts as watched, so that its sample does not wait for a client to find the leader.
+    """
+    times = {item: item.query.state.info.committed_at for item in committers if item.query.state.blobs}
+    min_watched_time = max(times.values(), default=0.0) - MAX_WATCHED_AGE_SECONDS
+    for committer, committed_at in times.items():
+        committer.is_deferred = sum_blob_bytes(committer.query.state.blobs) >= MIN_BULK_BYTES
+        if committed_at >= min_watched_time:
+            committer.query.presume_watcher()
+    large = [item for item in times if item.is_deferred]
+    return sorted(large, key=lambda item: (times[item] < min_watched_time, times[item]))
 
 
 async def resume_in_turns(committers: list[Committer]) -> None:
