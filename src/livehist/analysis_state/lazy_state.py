@@ -3,8 +3,9 @@
 import dis
 import functools
 import re
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
@@ -28,29 +29,41 @@ class LazyVariable(NamedTuple):
 
 
 @contextmanager
-def record_reads(variable: LazyVariable, snapshot: StateSnapshot, read_names: set[str]) -> Iterator[None]:
-    """Add the name of `variable` to `read_names` if the block may read it. Only an instance's attribute can tell."""
-    name, owner_type = variable.name, snapshot.type_by_dict_id.get(id(variable.record.owner))
-    if owner_type is None:
-        read_names.add(name)
-        yield
-        return
-    own_getter = vars(owner_type).get("__getattribute__")
-    getter: Any = owner_type.__getattribute__
+def _observe_calls(owner_type: type, method_name: str, callback: Callable[[str], None]) -> Iterator[None]:
+    """Pass the attribute's name to `callback` in each call of `__getattribute__` or `__setattr__`."""
+    own_method, method = vars(owner_type).get(method_name), getattr(owner_type, method_name)
 
-    def get_attribute(instance: Any, attribute_name: str) -> Any:
-        if attribute_name in (name, *_WHOLE_STATE_ATTRIBUTES):
-            read_names.add(name)
-        return getter(instance, attribute_name)
+    def call_method(instance: Any, attribute_name: str, *arguments: Any) -> Any:
+        callback(attribute_name)
+        return method(instance, attribute_name, *arguments)
 
-    type.__setattr__(owner_type, "__getattribute__", get_attribute)
+    type.__setattr__(owner_type, method_name, call_method)
     try:
         yield
     finally:
-        if own_getter is None:
-            type.__delattr__(owner_type, "__getattribute__")
+        if own_method is None:
+            type.__delattr__(owner_type, method_name)
         else:
-            type.__setattr__(owner_type, "__getattribute__", own_getter)
+            type.__setattr__(owner_type, method_name, own_method)
+
+
+def record_reads(variable: LazyVariable, snapshot: StateSnapshot, read_names: set[str]) -> AbstractContextManager[None]:
+    """Add the name of `variable` to `read_names` if the block may read it. Only an instance's attribute can tell."""
+    if (owner_type := snapshot.type_by_dict_id.get(id(variable.record.owner))) is None:
+        read_names.add(variable.name)
+        return nullcontext()
+    names = variable.name, *_WHOLE_STATE_ATTRIBUTES
+    return _observe_calls(
+        owner_type, "__getattribute__", lambda name: read_names.add(variable.name) if name in names else None
+    )
+
+
+@contextmanager
+def count_assignments(variable: LazyVariable, snapshot: StateSnapshot) -> Iterator[Counter[str]]:
+    """Count the block's assignments to each attribute, in all instances of the class that has `variable`."""
+    counts, owner_type = Counter[str](), snapshot.type_by_dict_id.get(id(variable.record.owner))
+    with _observe_calls(owner_type, "__setattr__", lambda name: counts.update([name])) if owner_type else nullcontext():
+        yield counts
 
 
 class _Accesses(NamedTuple):

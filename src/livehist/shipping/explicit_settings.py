@@ -4,20 +4,22 @@ import ast
 import builtins
 import dis
 import random
+import re
 import sys
 import traceback
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from inspect import getattr_static
-from types import CodeType, FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.bytecode import list_code_names
+from livehist.shipping.bytecode import list_code_names, list_instructions
 from livehist.shipping.local_modules import is_local_module, is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler
 
 ANY_ATTRIBUTE = ".*"  # The name of an attribute that is computed.
 _CONSTRUCTOR_NAMES = ("__init__", "__post_init__")
+_ANALYSIS_METHOD_NAMES = frozenset({"process", "__call__"})  # A call of one is a trial call.
 
 
 class Setting(NamedTuple):
@@ -32,6 +34,7 @@ class Setting(NamedTuple):
     name: str
     is_call: bool = False
     is_statement: bool = False  # A call whose result is discarded.
+    is_key: bool = False  # Only a keyword, or a string in a container literal, which `setattr` may receive.
 
 
 def _is_set(value: ast.expr) -> bool:
@@ -53,6 +56,11 @@ def iter_settings(node: ast.AST, scope: str = "") -> Iterator[Setting]:
         ):
             owner, _, name = ast.unparse(callee).rpartition(".")
             yield Setting(scope, owner, name, is_call=True, is_statement=isinstance(node, ast.Expr))
+        case ast.keyword(arg=str(name)):
+            yield Setting(scope, "", f".{name}", is_key=True)
+        case ast.Dict(keys=items) | ast.List(elts=items) | ast.Tuple(elts=items):
+            constants = (item.value for item in items if isinstance(item, ast.Constant))
+            yield from (Setting(scope, "", f".{key}", is_key=True) for key in constants if type(key) is str)
         case ast.Assign(value=value) | ast.AnnAssign(value=value) if value and _is_set(value):
             for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
                 for item in getattr(target, "elts", [target]):
@@ -102,8 +110,8 @@ def resolve_callee(call: Setting, namespaces: Iterable[dict[str, Any]]) -> tuple
     return (value.__func__ if isinstance(value, classmethod | staticmethod) else value), owner
 
 
-def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
-    """Return the globals and attributes to which `code` assigns a set value, without reading its own."""
+def _list_assigned_names(code: CodeType, namespace: dict[str, Any], is_read: bool = False) -> set[str]:
+    """Return the globals and attributes to which `code` assigns a set value. With `is_read`, it also reads its own."""
     global_prefix = "" if namespace.get("__name__") == "__main__" else "."
     instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
     names, read_names = set(), set()
@@ -116,7 +124,13 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any]) -> set[str]:
             source = instructions[index - 2] if item.opname == "STORE_ATTR" else previous
             if source.opname not in ("LOAD_CONST", "LOAD_SMALL_INT") or source.argval:
                 names.add(("." if item.opname == "STORE_ATTR" else global_prefix) + item.argval)
-    return {name for name in names if name.removeprefix(".") not in read_names}
+    return {name for name in names if (name.removeprefix(".") in read_names) == is_read}
+
+
+def _calls_local_variable(code: CodeType) -> bool:
+    """`PUSH_NULL` precedes the callee up to Python 3.12, and follows it from 3.13 on."""
+    opnames = " ".join(item.opname for item in list_instructions(code))
+    return re.search(r"PUSH_NULL LOAD_(FAST|DEREF)|LOAD_(FAST|DEREF)\w* PUSH_NULL", opnames) is not None
 
 
 class ScriptCalls:
@@ -152,7 +166,7 @@ class ScriptCalls:
             for owner in classes
             for item in vars(owner).values()
         ]
-        self._module_names, self._callees = module_names, list[Any]()
+        self._module_names, self._shipped_ids, self._callees = module_names, pickler.objects.keys(), list[Any]()
         self._functions_by_name: dict[str, list[FunctionType]] = {}
         for function in filter(self._is_setter, self._values):
             self._functions_by_name.setdefault(function.__name__, []).append(function)
@@ -177,9 +191,10 @@ class ScriptCalls:
     def list_explicit_names(self, strings: Container[str]) -> list[str]:
         """Return those of `strings` that the script assigns, directly or through a setter.
 
-        An attribute or a module's global starts with a dot, unlike a global of the script.
+        An attribute or a module's global starts with a dot, unlike a global of the script. `setattr` may assign
+        any attribute. If a trial call may have done so too, only the names that the code quotes count.
         """
-        names = {setting.name for setting in self.settings if not setting.is_call}
+        names = {setting.name for setting in self.settings if not (setting.is_call or setting.is_key)}
         setters = [(code, namespace) for code, namespace in self.code.items() if code.co_name != "__init__"]
         setters += [
             (value.fset.__code__, value.fset.__globals__)
@@ -188,11 +203,30 @@ class ScriptCalls:
         ]
         names.update(name for setter in setters for name in _list_assigned_names(*setter))
         names.update(ANY_ATTRIBUTE for code in self.code if "setattr" in code.co_names)
+        if ANY_ATTRIBUTE in names and self._may_have_trial_call():
+            names.update(setting.name for setting in self.settings if setting.is_key)
+            constants = (item for code in self.code for item in code.co_consts)
+            keys = (key for item in constants for key in (item if type(item) is tuple else [item]))
+            names = (names | {f".{key}" for key in keys if type(key) is str}) - {ANY_ATTRIBUTE}
         return sorted(name for name in names if name == ANY_ATTRIBUTE or name.removeprefix(".") in strings)
 
+    def _may_have_trial_call(self) -> bool:
+        """Return whether the script may call a processor, or a function that assigns a variable that it reads."""
+        shipped = [callee for callee, _ in self._callees if id(callee) in self._shipped_ids]
+        return (
+            any(setting.is_call and setting.name in _ANALYSIS_METHOD_NAMES for setting in self.settings)
+            or any(not issubclass(type(callee), type | FunctionType | BuiltinFunctionType) for callee in shipped)
+            or any(
+                "process" in code.co_names
+                or _calls_local_variable(code)
+                or _list_assigned_names(code, scope, is_read=True)
+                for code, scope in self.code.items()
+                if code.co_name not in _CONSTRUCTOR_NAMES
+            )
+        )
+
     def _is_setter(self, value: Any) -> bool:
-        """A call of `process`, or of a processor, is a trial call."""
-        return is_user_function(value, self._module_names) and value.__name__ not in ("process", "__call__")
+        return is_user_function(value, self._module_names) and value.__name__ not in _ANALYSIS_METHOD_NAMES
 
     def _add_script_calls(self, namespaces: list[dict[str, Any]]) -> None:
         for call in (setting for setting in self.settings if setting.is_call):

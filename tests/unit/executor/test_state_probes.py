@@ -96,6 +96,23 @@ def test_attribute_of_a_trial_call_is_refused(project, method):
         project.compute_outputs(analysis)
 
 
+@pytest.mark.parametrize("function", ["copy", "deepcopy"])
+def test_attribute_that_the_analysis_computes_on_a_copy_is_refused(project, function):
+    expression = f"copy.{function}(self).get_scale(len(events))"
+    analysis = project.load_cell("import copy" + SCALED_ANALYSIS.format(expression=expression))
+    assert project.compute_outputs(analysis) == 3
+    analysis.get_scale(7)
+    with pytest.raises(QueryFailedError, match="its first call sets scale"):
+        project.compute_outputs(analysis)
+
+
+def test_attribute_that_the_analysis_computes_only_on_a_new_instance_is_accepted(project):
+    expression = "(self.scale or 0) * Processor().get_scale(len(events))"
+    analysis = project.load_cell(SCALED_ANALYSIS.format(expression=expression))
+    analysis.get_scale(2)
+    assert project.compute_outputs(analysis) == 1.5
+
+
 def test_array_gets_its_dtype_back_after_each_chunk(project):
     source = """
 import numpy

@@ -295,6 +295,49 @@ def test_setting_from_a_configuration_is_not_taken_for_that_of_a_trial_call(proj
         assert run_script(project, header + source) == 5
 
 
+CONFIGURABLE_ANALYSIS = """
+    class Processor:
+        def __init__(self, **options):
+            self.scale = None
+            configure(self, options)
+        def get_scale(self, events):
+            if self.scale is None: self.scale = len(events)
+            return self.scale
+        def process(self, events): return self.get_scale(events)
+        __call__ = process
+    def configure(target, options):
+        for name, value in options.items(): setattr(target, name, value)
+    def set_default_scale(target): setattr(target, "scale", 5)
+    def run_trial(function): return function(range(7))
+"""
+
+
+@pytest.mark.parametrize(
+    "trial_call",
+    ["processor(range(7))", "processor.process(range(7))", "processor.get_scale(range(7))", "run_trial(processor)"],
+)
+def test_call_of_setattr_does_not_hide_the_attribute_of_a_trial_call(project, trial_call):
+    project.write_file("analysis.py", CONFIGURABLE_ANALYSIS)
+    source = f"from analysis import *\nprocessor = Processor(year=2018)\n{trial_call}\nresult = run_query(processor)"
+    assert "by a trial call" in str(run_script(project, source))
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "configure(processor, json.load(open('options.json')))",
+        "processor = Processor(scale=5); processor(range(7))",
+        "configure(processor, {'scale': 5}); processor(range(7))",
+        "set_default_scale(processor); processor(range(7))",
+    ],
+)
+def test_attribute_that_setattr_has_assigned_is_accepted(project, statements):
+    project.write_file("analysis.py", CONFIGURABLE_ANALYSIS)
+    project.write_file("options.json", '{"scale": 5}')
+    source = f"import json\nfrom analysis import *\nprocessor = Processor()\n{statements}"
+    assert run_script(project, source + "\nresult = run_query(processor)") == 5
+
+
 @pytest.mark.parametrize("key", ["os.path.getmtime", "lambda path: pathlib.Path(path).stat().st_mtime_ns"])
 def test_shipped_files_have_the_times_of_the_client(project, key):
     for name, seconds in {"a": 3000, "b": 1000, "c": 2000}.items():

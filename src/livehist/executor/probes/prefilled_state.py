@@ -18,7 +18,7 @@ import boost_histogram
 import numpy as np
 
 from livehist.analysis_state import state_records as records
-from livehist.analysis_state.lazy_state import LazyVariable, list_lazy_variables, record_reads
+from livehist.analysis_state.lazy_state import LazyVariable, count_assignments, list_lazy_variables, record_reads
 from livehist.analysis_state.object_graph import get_attribute_dict
 from livehist.analysis_state.state_records import Record
 from livehist.analysis_state.state_snapshot import StateOrigin, StateSnapshot
@@ -280,15 +280,26 @@ class PrefilledStateGuard:
         return self._lazy_variables[1]
 
     def _probe_lazy_variable(self, index: int, calls: ChunkCalls, expected: _Digests) -> None:
+        """A call that sets the variable only on a copy of its owner makes more assignments without its value."""
         for _ in range(_CONFIRMATION_COUNT):
             self._loader.function_caches.invalidate_results()  # A cached result may depend on the variable.
             calls.reset_state()
             variable, snapshot = self._list_lazy_variables()[index], self._loader.snapshot
-            first = self._run_first_call(variable, calls.run_chunk)
-            self._loader.function_caches.invalidate_results()
-            if first is None or first == expected:
+            variable.record.owner[variable.name] = variable.initial_value
+            try:
+                with self._loader.input_guard.forget_refusals():
+                    first, first_count = self._run_counted_call(variable, calls.run_chunk)
+            except Exception:  # The client has to provide the value.
                 return
-            if not (expected := _select_differences(expected, compute_leaf_digests(calls.repeat_call()), first)):
+            finally:
+                self._loader.function_caches.invalidate_results()
+            is_set = variable.record.owner.get(variable.name) is not variable.initial_value
+            if first == expected or not (is_set or first_count):
+                return
+            calls.reset_state()
+            repeated, repeated_count = self._run_counted_call(self._list_lazy_variables()[index], calls.run_chunk)
+            expected = _select_differences(expected, repeated, first)
+            if not expected or not (is_set or first_count > repeated_count):
                 return
         raise AnalysisRefusedError(
             f"its first call sets {describe_entry(variable.record, variable.name, snapshot)}, which was already set "
@@ -296,15 +307,11 @@ class PrefilledStateGuard:
             "cell again or call importlib.reload on its module. Assign a setting in the script or the constructor."
         )
 
-    def _run_first_call(self, variable: LazyVariable, run_chunk: Callable[[], Any]) -> _Digests | None:
-        """Return the digests of the outputs without the value of `variable`, if the call then sets it."""
-        variable.record.owner[variable.name] = variable.initial_value
-        try:
-            with self._loader.input_guard.forget_refusals():
-                digests = compute_leaf_digests(run_chunk())
-        except Exception:  # The client has to provide the value.
-            return None
-        return None if variable.record.owner.get(variable.name) is variable.initial_value else digests
+    def _run_counted_call(self, variable: LazyVariable, run_chunk: Callable[[], Any]) -> tuple[_Digests, int]:
+        """Return the digests of the outputs, and the number of assignments to attributes named like `variable`."""
+        with count_assignments(variable, self._loader.snapshot) as counts:
+            outputs = run_chunk()
+        return compute_leaf_digests(outputs), counts[variable.name]
 
     def _accept_settings(self, name_by_entry: dict[_Entry, str], calls: ChunkCalls) -> bool:
         """Accept the attributes that get one value whatever the events. Return whether that took further calls."""
