@@ -1,6 +1,6 @@
 """The checks of P4 on missing ranges: they complete the coverage, and only unavailable data is missing."""
 
-from livehist.master.availability import MAX_CRASH_COUNT
+from livehist.master.failed_chunks import MAX_CRASH_COUNT
 from livehist.model.files import is_url
 from livehist.model.queries import Status
 from tests.simulation.divisions import get_chunk, list_all_chunks

@@ -1,10 +1,10 @@
-"""Which chunks of a job can be read, and where. This decides retries and missing ranges (P4)."""
+"""Which chunks of a job can be read, and where. This decides the missing ranges (P4)."""
 
 import functools
 import itertools
 import math
 import operator
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from pyroaring import BitMap
 
 from livehist.control.parent import Child
 from livehist.environment.profile import explain_unmatched_query
+from livehist.master.failed_chunks import ChunksByReplicaAndSite, FailedChunks
 from livehist.master.topology import Locations, Topology, sum_slots_by_profile
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.failures import explain_missing_chunk
@@ -19,32 +20,22 @@ from livehist.model.files import FileRecord, is_url
 from livehist.model.queries import ChunkFailure, FailureKind
 from livehist.model.subchunks import Division
 from livehist.model.urls import strip_credentials
-from livehist.scheduling.constants import READER_COUNT
 
-MAX_CRASH_COUNT = 3
-MAX_OVERSIZED_COUNT = 12  # A chunk that lacks memory is tried at more workers, since their limits may differ.
-SLOW_FAILURE_SECONDS = 10.0  # Per attempt, as on a server that never answers.
-FIRST_RETRY_SECONDS = 0.5
-MAX_RETRY_SECONDS = 8.0
 MAX_REASON_COUNT = 1000
 MAX_REASON_LENGTH = 1000
 MAX_EXPLAINED_CHUNKS = 20_000  # The others get a general reason.
 REPLICAS_PER_LOCATED_CHUNK = 4  # Locating one chunk by itself costs as much as this many replicas do among all.
 
-_ChunksByReplicaAndSite = defaultdict[str, defaultdict[str, BitMap]]
-
 
 class Availability:
-    """A failed read counts against one pair of replica and site. A site gives each retry to another worker.
+    """The readers of a replica are the sites that store it, or all sites if none of those can run the job or the chunk
+    has friends.
 
-    The readers of a replica are the sites that store it, or all sites if none of those can run the job or the chunk
-    has friends. A replica has failed for a chunk once it has failed at all of its readers. After `refresh`:
+    A replica has failed for a chunk once it has failed at all of its readers. After `update_readable_chunks`:
 
     - `local_by_site`: the chunks that a site's workers can read without leaving the site;
     - `excluded_by_site`: the `readable` chunks that a site must not get, because they have failed there;
     - `blocked`: those with no reachable replica that has never failed.
-
-    The chunks in `slow_failures` are tried at all readers at once.
     """
 
     def __init__(self, plan: ChunkPlan, profile: str = "") -> None:
@@ -54,37 +45,21 @@ class Availability:
         self.excluded_by_site: dict[str, BitMap] = {}
         self.readable = BitMap()
         self.blocked = BitMap()
-        self.abandoned = BitMap()  # Crashed at least MAX_CRASH_COUNT times, or skipped.
-        self.skipped = BitMap()
-        self.slow_failures = BitMap()
+        self.failures = FailedChunks()
         self.blocked_since = math.inf
         self.unstartable_sites: set[str] = set()  # Each has failed to start the job since its last finished packet.
         self._plan = plan
         self._urls = set(filter(is_url, plan.chunks_by_replica))
-        self._failed: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))
-        self._excluded: _ChunksByReplicaAndSite = defaultdict(lambda: defaultdict(BitMap))  # Not being retried.
         self._failed_chunks = BitMap()
         self._chunks_with_friends = BitMap()  # Failed ones. The cause may be one site's link to a friend.
         self._unfinished_count = self._worker_count = 0
         self.usable_by_replica = plan.chunks_by_replica  # Without failed ones, and slow ones that have a faster one.
         self._slow_roots_by_site: dict[str, list[str]] = {}
         self._has_retried_sites = False
-        self._crash_sites: defaultdict[int, list[str]] = defaultdict(list)  # By chunk: the site of each crash.
-        self._crashed_by_site: defaultdict[str, BitMap] = defaultdict(BitMap)  # Those that another site should try.
         self._messages: dict[int, str] = {}
         self._topology_version: int | None = None
-        self._retry_at = math.inf
-        self._cleared_at = -math.inf
-        self._backoff_seconds = FIRST_RETRY_SECONDS
-        self._backoff_started_at = -math.inf  # The last retry, or the last time that a chunk first failed on a replica.
         self._reachable_replicas: set[str] = set()
         self._final_retry: tuple[float, int] | None = None  # `blocked_since` and the unsaved chunk count at its start.
-        self._final_failure_counts: Counter[tuple[int, str, str]] = Counter()  # By chunk, replica and site.
-        self._slow_failure_counts: Counter[tuple[int, str]] = Counter()  # By chunk and replica.
-
-    @property
-    def _retry_seconds(self) -> float:
-        return min(self._backoff_seconds, MAX_RETRY_SECONDS)
 
     def set_divided_plan(self, plan: ChunkPlan, division: Division) -> None:
         """The subchunks start without failures."""
@@ -101,40 +76,25 @@ class Availability:
         self._failed_chunks.add(index)
         self._topology_version = None
         if failure.kind is FailureKind.SKIPPED:
-            self.skip_chunks(BitMap([index]))
-            return
-        if failure.kind is not FailureKind.READ:
-            self._record_crash(failure, site)
-            return
-        if index not in (failed := self._failed[failure.replica][site.name]):
-            self._backoff_started_at = now
-            failed.add(index)
-            if self._plan.build_chunks(BitMap([index]))[0].file.friends:
+            self.failures.skip_chunks(BitMap([index]))
+        elif failure.kind is not FailureKind.READ:
+            self.failures.record_crash(failure, site, len(self.local_by_site), self._worker_count, now)
+        else:
+            is_new = index not in self.failures.unreadable[failure.replica][site.name]
+            if is_new and self._plan.build_chunks(BitMap([index]))[0].file.friends:
                 self._chunks_with_friends.add(index)
-        if is_slow := attempt_seconds >= SLOW_FAILURE_SECONDS:
-            self.slow_failures.add(index)
-            self._slow_failure_counts[index, failure.replica] += 1
-        if self._is_in_final_retry(remaining) and not self._count_final_failure(failure, site, is_slow):
-            return
-        self._excluded[failure.replica][site.name].add(index)
-        self._retry_at = min(self._retry_at, now + self._retry_seconds)
-
-    def skip_chunks(self, chunks: BitMap) -> None:
-        self.skipped |= chunks
-        self.abandoned |= chunks
+            self.failures.record_read_failure(failure, site, attempt_seconds, self._is_in_final_retry(remaining), now)
 
     def record_progress(self, unfinished_count: int, remaining: BitMap, now: float) -> None:
         """Restart the timeout of failed reads if a chunk has finished, since their storage may have recovered."""
-        if unfinished_count < self._unfinished_count and self._failed and remaining.intersect(self._failed_chunks):
+        has_progress = unfinished_count < self._unfinished_count
+        if has_progress and self.failures.unreadable and remaining.intersect(self._failed_chunks):
             self.blocked_since = now
         self._unfinished_count = unfinished_count
 
     def clear_exclusions(self, chunks: BitMap, now: float) -> None:
-        """Let the sites at which `chunks` have failed try them again, at most once per `MAX_RETRY_SECONDS`."""
-        if now - self._cleared_at >= MAX_RETRY_SECONDS and chunks.intersect(self._failed_chunks):
-            self._cleared_at, self._topology_version = now, None
-            for excluded in itertools.chain(self._iter_exclusions(), self._crashed_by_site.values()):
-                excluded.difference_update(chunks)
+        if chunks.intersect(self._failed_chunks) and self.failures.clear_exclusions(chunks, now):
+            self._topology_version = None
 
     def set_slow_roots(self, site: str, roots: list[str]) -> None:
         if roots != self._slow_roots_by_site.get(site, []):
@@ -148,8 +108,9 @@ class Availability:
             self._topology_version = None
 
     def update_readable_chunks(self, topology: Topology, remaining: BitMap, now: float) -> None:
-        if self._is_retry_due(remaining, now):
-            self._start_retry(now)
+        if self.failures.is_retry_due(remaining, self.blocked, now) and not self._is_in_final_retry(remaining):
+            self.failures.start_retry(self.blocked, now)
+            self._topology_version = None
         self._worker_count = topology.count_workers()
         if topology.version == self._topology_version:
             return
@@ -158,7 +119,7 @@ class Availability:
             return
         chunks, chunks_by_replica = self._select_changed_chunks(roots)
         previous_replicas = self._reachable_replicas.intersection(chunks_by_replica)
-        if roots is None and not (self._failed_chunks or self.abandoned or self._slow_roots_by_site):
+        if roots is None and not (self._failed_chunks or self.failures.abandoned or self._slow_roots_by_site):
             blocked = (self.blocked | chunks) - self._locate_like_other_jobs(topology)
         else:
             blocked = (self.blocked | chunks) - self._locate_chunks(topology.sites, chunks, chunks_by_replica)
@@ -168,8 +129,8 @@ class Availability:
         if affected.intersect(remaining):
             self.blocked_since = now
         self.blocked = blocked
-        if any(map(blocked.intersect, self._iter_exclusions())):
-            self._retry_at = min(self._retry_at, now + self._retry_seconds)
+        if any(map(blocked.intersect, self.failures.iter_exclusions())):
+            self.failures.schedule_retry(now)
 
     def confirm_missing(self, remaining: BitMap, timeout: float, now: float) -> bool:
         """Return whether the blocked chunks `remaining` have failed on every reachable replica after `timeout`.
@@ -184,9 +145,8 @@ class Availability:
             return False
         if self._is_in_final_retry(remaining):
             return not remaining.intersect(self.readable)
-        self._final_retry = (self.blocked_since, len(remaining))
-        self._final_failure_counts.clear()
-        self._start_retry(now)
+        self._final_retry, self._topology_version = (self.blocked_since, len(remaining)), None
+        self.failures.start_retry(self.blocked, now, is_final=True)
         return False
 
     def select_unrestricted_chunks(self, chunks: BitMap) -> BitMap:
@@ -200,7 +160,7 @@ class Availability:
             replace(
                 chunk,
                 file=_trim_file(chunk.file, self._select_replicas(chunk, site)),
-                has_failed_slowly=chunk.index in self.slow_failures,
+                has_failed_slowly=chunk.index in self.failures.slow,
             )
             for chunk in self._plan.build_chunks(BitMap(indexes))
         ]
@@ -221,29 +181,6 @@ class Availability:
         chunks_by_reason[general_reason] |= others & unreachable
         return {reason: group for reason, group in chunks_by_reason.items() if group}
 
-    def _count_final_failure(self, failure: ChunkFailure, site: Child, is_slow: bool) -> bool:
-        """Return whether several workers of `site` have failed in the final retry, one through its sub-master.
-
-        Slow attempts are not repeated that often, so those at other sites and before the timeout count too.
-        """
-        index, replica = failure.chunk_index, failure.replica
-        self._final_failure_counts[index, replica, site.name] += 1
-        attempt_count = min(READER_COUNT, site.capacity.active_worker_count) + (not is_url(replica))
-        slow_count = self._slow_failure_counts[index, replica] if is_slow else 0
-        return max(slow_count, self._final_failure_counts[index, replica, site.name]) >= attempt_count
-
-    def _record_crash(self, failure: ChunkFailure, site: Child) -> None:
-        """The third attempt, and any that has no further worker at `site`, goes to another site.
-
-        The sites share the attempts of a chunk that lacks memory equally.
-        """
-        (sites := self._crash_sites[index := failure.chunk_index]).append(site.name)
-        site_limit = MAX_OVERSIZED_COUNT // max(1, len(self.local_by_site)) * failure.is_oversized
-        if len(sites) >= max(MAX_CRASH_COUNT, min(MAX_OVERSIZED_COUNT, self._worker_count) * failure.is_oversized):
-            self.abandoned.add(index)
-        elif sites.count(site.name) >= min(max(MAX_CRASH_COUNT - 1, site_limit), site.capacity.active_worker_count):
-            self._crashed_by_site[site.name].add(index)
-
     def _select_replicas(self, chunk: Chunk, site: str) -> tuple[str, ...]:
         if len(chunk.file.replicas) == 1:
             return chunk.file.replicas
@@ -251,26 +188,11 @@ class Availability:
             replica
             for replica in chunk.file.replicas
             if chunk.index in self.usable_by_replica[replica]
-            if replica not in self._excluded or chunk.index not in self._excluded[replica][site]
+            if replica not in self.failures.excluded or chunk.index not in self.failures.excluded[replica][site]
         )
-
-    def _iter_exclusions(self) -> Iterable[BitMap]:
-        return (chunks for chunks_by_site in self._excluded.values() for chunks in chunks_by_site.values())
 
     def _is_in_final_retry(self, remaining: BitMap) -> bool:
         return self._final_retry == (self.blocked_since, len(remaining))
-
-    def _is_retry_due(self, remaining: BitMap, now: float) -> bool:
-        """While some chunks have not failed, the backoff has no maximum, so that retries cannot starve those chunks."""
-        if now < self._retry_at or self._is_in_final_retry(remaining):
-            return False
-        return remaining.issubset(self.blocked) or now >= self._backoff_started_at + self._backoff_seconds
-
-    def _start_retry(self, now: float) -> None:
-        self._retry_at, self._backoff_started_at, self._backoff_seconds = math.inf, now, 2 * self._backoff_seconds
-        self._topology_version = None
-        for excluded in self._iter_exclusions():
-            excluded.difference_update(self.blocked)
 
     def _select_changed_chunks(self, roots: list[str] | None) -> tuple[BitMap, dict[str, BitMap]]:
         """Return the chunks on `roots`, in total and by each of their replicas, or all chunks if that is cheaper."""
@@ -311,16 +233,17 @@ class Availability:
         reachable = set[str]().union(*replicas_by_site.values() if working_sites else ())
         self._reachable_replicas.difference_update(replicas)
         self._reachable_replicas |= reachable
-        usable = _subtract_chunks(chunks_by_replica, self._intersect_readers(self._excluded, replicas_by_reader))
+        excluded = self.failures.excluded
+        usable = _subtract_chunks(chunks_by_replica, self._intersect_readers(excluded, replicas_by_reader))
         healthy = readable = self._unite_chunks(usable, reachable)
-        if failed := self._intersect_readers(self._failed, replicas_by_reader):
+        if failed := self._intersect_readers(self.failures.unreadable, replicas_by_reader):
             healthy = self._unite_chunks(_subtract_chunks(usable, failed), reachable)
         slow_roots = reachable.intersection(itertools.chain(*self._slow_roots_by_site.values()))
         fast = self._unite_chunks(usable, reachable - slow_roots if slow_roots else ())
         usable = _subtract_chunks(usable, dict.fromkeys(slow_roots, fast))
         local_by_site, excluded_by_site = {}, {}
         for name in working_sites:
-            exclusions = {replica: by_site[name] for replica, by_site in self._excluded.items() if by_site[name]}
+            exclusions = {replica: by_site[name] for replica, by_site in excluded.items() if by_site[name]}
             usable_here = _subtract_chunks(usable, exclusions)
             local_by_site[name] = self._unite_chunks(usable_here, replicas_by_site[name])
             excluded_by_site[name] = readable - (self._unite_chunks(usable_here, reachable) if exclusions else readable)
@@ -335,7 +258,7 @@ class Availability:
         return healthy
 
     def _intersect_readers(
-        self, chunks: _ChunksByReplicaAndSite, replicas_by_site: dict[str, set[str]]
+        self, chunks: ChunksByReplicaAndSite, replicas_by_site: dict[str, set[str]]
     ) -> dict[str, BitMap]:
         """Return, by replica, the chunks that `chunks` has for all readers of that replica."""
         shared = {}
@@ -350,15 +273,15 @@ class Availability:
 
     def _exclude_crashed_chunks(self, readers: list[str]) -> None:
         """Exclude each chunk from the sites at which it has crashed, unless no other reader can take it."""
-        if self._crashed_by_site:
-            avoided = (self.excluded_by_site[name] | self._crashed_by_site[name] for name in readers)
+        if self.failures.crashed_by_site:
+            avoided = (self.excluded_by_site[name] | self.failures.crashed_by_site[name] for name in readers)
             avoided_everywhere = self.readable.intersection(self.readable, *avoided)
             for name in readers:
-                self.excluded_by_site[name] |= self._crashed_by_site[name] - avoided_everywhere
+                self.excluded_by_site[name] |= self.failures.crashed_by_site[name] - avoided_everywhere
                 self.local_by_site[name] -= self.excluded_by_site[name]
 
     def _unite_chunks(self, chunks_by_replica: Mapping[str, BitMap], replicas: Iterable[str]) -> BitMap:
-        return BitMap().union(*map(chunks_by_replica.__getitem__, replicas)) - self.abandoned
+        return BitMap().union(*map(chunks_by_replica.__getitem__, replicas)) - self.failures.abandoned
 
 
 @functools.lru_cache(MAX_REASON_COUNT)

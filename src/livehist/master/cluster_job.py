@@ -96,7 +96,9 @@ class ClusterJob(PlannedJob):
     def explain_unreadable(self) -> dict[str, BitMap]:
         """Return, by reason, the unfinished chunks that wait for a readable replica."""
         unfinished = self.ledger.owned - self.ledger.claimed - self.ledger.received
-        return self.availability.explain_missing((unfinished & self.availability.blocked) - self.availability.skipped)
+        return self.availability.explain_missing(
+            (unfinished & self.availability.blocked) - self.availability.failures.skipped
+        )
 
     def select_cacheable_chunks(self, chunks: BitMap) -> BitMap:
         """Return those of `chunks` that a grant can take from the plan as they are."""
@@ -119,7 +121,7 @@ class ClusterJob(PlannedJob):
         self.plan = plan.divide_chunks(find_division(plan.all_chunks, self._saved_subchunks | self.ledger.owned))
         self.availability = Availability(self.plan, self.spec.profile)
         if self._selected is not None:
-            self.availability.skip_chunks(
+            self.availability.failures.skip_chunks(
                 self.plan.all_chunks - select_descendants(self.plan.all_chunks, self._selected)
             )
         self.ledger.remove_chunks(self.ledger.owned - self.plan.all_chunks)

@@ -69,7 +69,7 @@ Command = Send | EndQuery | RecordEvent
 def _iter_parallel_retries(job: ClusterJob, sites: list[Candidate]) -> Iterator[tuple[str, BitMap]]:
     """Yield, for the idle slots of each site, the chunks that have failed slowly and are being retried elsewhere."""
     ledger = job.ledger
-    retried = (job.availability.slow_failures & ledger.owned) - ledger.pending - ledger.claimed - ledger.received
+    retried = (job.availability.failures.slow & ledger.owned) - ledger.pending - ledger.claimed - ledger.received
     for site in sites if retried else ():
         held = ledger.holders[site.name].held if site.name in ledger.holders else BitMap()
         idle_count = site.slot_count - len(job.compute_unfinished(site.name)) - len(job.compute_assignable(site.name))
@@ -306,15 +306,15 @@ class MasterMachine(Parent[ClusterJob]):
             elif job.has_plan and failure.chunk_index in job.ledger.owned:
                 job.availability.record_failure(failure, site, job.ledger.owned, now, attempt_seconds)
                 self._planner.request_plan(job, now)
-                crashed_count = len(job.availability.abandoned) - len(job.availability.skipped)
+                crashed_count = len(job.availability.failures.abandoned) - len(job.availability.failures.skipped)
                 max_count = min(MAX_ABANDONED_WITHOUT_SUCCESS, MIN_ABANDONED_WITHOUT_SUCCESS + self.slot_count)
                 if crashed_count >= max_count and not job.has_succeeded:
                     self._end_query(EndQuery(job, Status.FAILED, f"no chunk has succeeded: {failure.message}"))
         if events.failures and is_mostly_skipped(
             job, sum(item.report.busy_slot_count for item in self.children.values())
         ):
-            missing = job.availability.explain_missing(job.availability.skipped)
-            missing[EARLY_END_REASON] = job.ledger.owned - job.availability.skipped
+            missing = job.availability.explain_missing(job.availability.failures.skipped)
+            missing[EARLY_END_REASON] = job.ledger.owned - job.availability.failures.skipped
             self._end_query(EndQuery(job, Status.INCOMPLETE, EARLY_END_REASON, missing))
 
     def _update_progress(self, job: ClusterJob, site: Child, now: float) -> None:
@@ -485,7 +485,7 @@ class MasterMachine(Parent[ClusterJob]):
             availability.blocked_since = now
             return
         is_missing = availability.confirm_missing(ledger.owned, self._get_timeout(job, now), now)
-        if ledger.owned.issubset(availability.abandoned) or (is_missing and not job.has_attempts):
+        if ledger.owned.issubset(availability.failures.abandoned) or (is_missing and not job.has_attempts):
             self._end_query(EndQuery(job, Status.INCOMPLETE, None, availability.explain_missing(ledger.owned)))
 
     def _end_if_unloggable(self, job: ClusterJob, now: float) -> None:

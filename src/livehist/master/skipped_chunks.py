@@ -13,7 +13,7 @@ def is_mostly_skipped(job: ClusterJob, busy_slot_count: int) -> bool:
 
     The chunks of one data set may run first, so the failures must also be spread over nearly all data sets.
     """
-    skipped, ledger = job.availability.skipped, job.ledger
+    skipped, ledger = job.availability.failures.skipped, job.ledger
     if job.spec.options.on_error != "skip" or len(skipped) < MIN_SKIPPED_COUNT:
         return False
     skipped_count = len(skipped) - len(subchunks := select_subchunks(skipped)) + get_shares(to_array(subchunks)).sum()

@@ -1,10 +1,11 @@
 """The workers at which the chunks of one job have failed, so that a retry goes to another worker."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection
 
 from pyroaring import BitMap
 
+from livehist.control.attempts import Attempts, AttemptTable
 from livehist.scheduling import constants
 
 MAX_WORKERS_PER_CHUNK = 16
@@ -20,10 +21,10 @@ class ChunkFailures:
     """
 
     def __init__(self) -> None:
-        self._workers_by_chunk: defaultdict[int, list[str]] = defaultdict(list)  # The latest is last.
-        self._chunks_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
-        self._suspicion_deadlines: dict[str, float] = {}  # By worker.
-        self._read_failure_counts: Counter[int] = Counter()  # By chunk, since its last relayed read.
+        self._attempts = AttemptTable[int]()
+        self._direct_reads = AttemptTable[int]()  # Since each chunk's last relayed read.
+        self._suspects = Attempts()
+        self._chunks_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)  # An index of `_attempts`.
         self._relayed_by_worker: defaultdict[str, BitMap] = defaultdict(BitMap)
         self.chunks = BitMap()
         self.relayed = BitMap()
@@ -37,29 +38,29 @@ class ChunkFailures:
     def record_failure(self, index: int, is_read: bool, worker: str, worker_count: int, now: float) -> None:
         """Once the chunk has failed at all `worker_count` workers, the one with the oldest failure may retry it."""
         if is_read and index in self._relayed_by_worker[worker]:
-            self._read_failure_counts[index] = 0
+            self._direct_reads.pop(index, None)
             self.relayed.discard(index)
             return
-        self._read_failure_counts[index] += is_read
-        if self._read_failure_counts[index] >= max(1, min(constants.READER_COUNT, worker_count)):
+        if is_read:
+            self._direct_reads[index].record_failure(worker, now)
+        if self._direct_reads[index].failure_count >= max(1, min(constants.READER_COUNT, worker_count)):
             self.relayed.add(index)
-        workers = self._workers_by_chunk[index]
-        workers[:] = [*(name for name in workers if name != worker), worker]
+        (attempts := self._attempts[index]).record_failure(worker, now)
         self._chunks_by_worker[worker].add(index)
-        while workers and len(workers) >= min(worker_count, MAX_WORKERS_PER_CHUNK):
-            self._chunks_by_worker[workers.pop(0)].discard(index)
-        self._suspicion_deadlines[worker] = now + SUSPICION_SECONDS
+        while attempts and len(attempts) >= min(worker_count, MAX_WORKERS_PER_CHUNK):
+            self._chunks_by_worker[attempts.pop_oldest()].discard(index)
+        self._suspects.record_failure(worker, now)
         self.chunks.add(index)
 
     def record_success(self, worker: str) -> None:
-        self._suspicion_deadlines.pop(worker, None)
+        self._suspects.pop(worker, None)
 
     def compute_exclusions(self, workers: Collection[str], owned: BitMap, now: float) -> dict[str, BitMap]:
         """Return, by worker, the `owned` chunks that it must not get. No chunk is excluded from all `workers`."""
         if not workers or not (retried := self.chunks & owned):
             return {}
         failed = {name: self._chunks_by_worker[name] & retried for name in workers}
-        suspects = {name for name in workers if now < self._suspicion_deadlines.get(name, now)}
+        suspects = {name for name in workers if self._suspects.has_failed_within(name, SUSPICION_SECONDS, now)}
         movable = BitMap().union(BitMap(), *(retried - failed[name] for name in workers if name not in suspects))
         failed_everywhere = retried.intersection(*failed.values())
         return {

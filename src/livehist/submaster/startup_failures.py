@@ -2,10 +2,9 @@
 
 import math
 from collections.abc import Collection
-from typing import NamedTuple
 
-MIN_BACKOFF_SECONDS = 0.5
-MAX_BACKOFF_SECONDS = 8.0
+from livehist.control.attempts import Attempts
+
 ROTATION_SECONDS = 2.0  # For this long after a failure, chunks go only to the workers that are next in turn.
 SITE_ERROR_SECONDS = 8.0  # A site's error expires, so that it gets chunks again.
 MIN_FAILURE_SECONDS = 3.0  # A job with one chunk spends this at each site in turn.
@@ -14,18 +13,13 @@ MIN_FAILED_WORKER_COUNT = 3
 MAX_SEARCH_SECONDS = 60.0  # After failures for this long, the workers that have not been tried get duplicates.
 
 
-class _Failure(NamedTuple):
-    first_at: float
-    last_at: float
-
-
 class StartupFailures:
     """A round tries one worker after another. It ends with an attempted chunk, or with an error of the site."""
 
     def __init__(self) -> None:
-        self._by_worker: dict[str, _Failure] = {}
+        self._attempts = Attempts()  # Since each worker's last attempted chunk.
         self._failing_since = math.inf  # No chunk has been attempted at the site since then.
-        self._round: dict[str, float] = {}  # By worker: the time of its first failure in this round.
+        self._round = Attempts()
         self._failed_at = -math.inf
         self._error, self._error_deadline = "", -math.inf
 
@@ -35,19 +29,18 @@ class StartupFailures:
 
     @property
     def has_failures(self) -> bool:
-        return bool(self._by_worker)
+        return bool(self._attempts)
 
     def has_failed(self, worker: str) -> bool:
-        return worker in self._by_worker
+        return worker in self._attempts
 
     def have_all_failed(self, workers: Collection[str]) -> bool:
         return self.is_failing and not self._list_untried(workers)
 
     def record_failure(self, worker: str, now: float) -> None:
-        previous = self._by_worker.get(worker)
-        self._by_worker[worker] = _Failure(previous.first_at if previous else now, now)
+        self._attempts.record_failure(worker, now)
+        self._round.record_failure(worker, now)
         self._failing_since, self._failed_at = min(self._failing_since, now), now
-        self._round.setdefault(worker, now)
 
     def record_attempt(self, worker: str) -> None:
         self.remove_worker(worker)
@@ -55,15 +48,15 @@ class StartupFailures:
         self._round.clear()
 
     def remove_worker(self, worker: str) -> None:
-        self._by_worker.pop(worker, None)
+        self._attempts.pop(worker, None)
 
     def list_usable_workers(self, workers: Collection[str], now: float) -> Collection[str]:
-        """Return those of `workers` that may get chunks. The backoff of a failing worker doubles."""
-        if not self._by_worker:
+        """Return those of `workers` that may get chunks."""
+        if not self._attempts:
             return workers
         if now < self._failed_at + ROTATION_SECONDS:
-            workers = self._list_untried(workers) or [name for name in workers if name not in self._round] or workers
-        return [name for name in workers if not self._is_in_backoff(name, now)]
+            workers = self._list_untried(workers) or self._round.list_untried(workers) or workers
+        return [name for name in workers if not self._attempts.is_in_backoff(name, now)]
 
     def select_parallel_workers(self, workers: Collection[str], busy_workers: Collection[str]) -> list[str]:
         """Return those of `workers` that should try a duplicate. The number of concurrent attempts doubles."""
@@ -76,12 +69,12 @@ class StartupFailures:
 
     def has_round_failed(self, workers: Collection[str], busy_workers: Collection[str], now: float) -> bool:
         """Return whether all `workers` have failed. In later rounds several suffice, unless another is busy."""
-        if now - self._failing_since < MIN_FAILURE_SECONDS or not all(map(self._round.__contains__, busy_workers)):
+        if now - self._failing_since < MIN_FAILURE_SECONDS or not self._round.have_all_failed(busy_workers):
             return False
         if self._list_untried(workers):
             return False
-        has_lasted = now - min(self._round.values(), default=now) >= MIN_ROUND_SECONDS
-        return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.keys() >= set(workers)
+        has_lasted = now - self._round.first_failure_at >= MIN_ROUND_SECONDS
+        return (has_lasted and len(self._round) >= MIN_FAILED_WORKER_COUNT) or self._round.have_all_failed(workers)
 
     def set_site_error(self, message: str, now: float) -> None:
         self._error, self._error_deadline = message, now + SITE_ERROR_SECONDS
@@ -91,12 +84,4 @@ class StartupFailures:
         return self._error if now < self._error_deadline else None
 
     def _list_untried(self, workers: Collection[str]) -> list[str]:
-        """Return those of `workers` that have not failed since the site's last attempted chunk."""
-        failed = {name for name, failure in self._by_worker.items() if failure.last_at >= self._failing_since}
-        return [name for name in workers if name not in failed]
-
-    def _is_in_backoff(self, worker: str, now: float) -> bool:
-        if (failure := self._by_worker.get(worker)) is None:
-            return False
-        backoff_seconds = min(failure.last_at - failure.first_at, MAX_BACKOFF_SECONDS)
-        return now < failure.last_at + max(MIN_BACKOFF_SECONDS, backoff_seconds)
+        return self._attempts.list_untried(workers, since=self._failing_since)

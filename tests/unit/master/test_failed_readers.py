@@ -162,7 +162,7 @@ def test_chunk_that_lacks_memory_is_tried_at_every_worker(is_oversized, expected
     cluster = ScriptedCluster([["root"]], {"a": (5, ["root"])})
     cluster.run_until(1, lambda *_: "queued")
     failure, job, count = ChunkFailure(0, FailureKind.CRASH, "error", is_oversized=is_oversized), cluster.job, 0
-    while not job.availability.abandoned:
+    while not job.availability.failures.abandoned:
         job.availability.record_failure(failure, cluster.machine.children["a"], job.ledger.owned, cluster.now)
         count += 1
     assert count == expected_count
