@@ -20,7 +20,7 @@ from livehist.analysis_state.value_merging import ValueMerger, list_links
 from livehist.analysis_state.withheld_inputs import WithheldInputGuard
 from livehist.model.failures import AnalysisRefusedError
 from livehist.shipping.aliases import SCALAR_TYPES
-from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact, ExpectedVariable, ValueSummary
+from livehist.shipping.artifact import AnalysisArtifact, ExpectedVariable, ValueSummary
 from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import get_package_version, list_package_names
 from livehist.shipping.module_changes import assign_constants
@@ -56,9 +56,9 @@ class ImportCheck:
         artifact: AnalysisArtifact,
         directories: Collection[Path],
         guard: WithheldInputGuard,
-        has_client_secret: bool,
+        has_other_secret: bool,
     ) -> None:
-        self._has_other_secret = not has_client_secret and artifact.format_version >= FIRST_ORDERED_FORMAT_VERSION
+        self._has_other_secret = has_other_secret
         self._expected, self._constants, self._guard = artifact.expected_import, artifact.assigned_constants, guard
         self._replacements: dict[int, tuple[Any, Any]] = {}  # The import's value and the client's, by ID of the first.
         self.cached_functions: list[Any] = []

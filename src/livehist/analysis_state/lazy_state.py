@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from livehist.analysis_state import state_records as records
 from livehist.analysis_state.state_snapshot import StateSnapshot
-from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
+from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.bytecode import iter_code_objects, list_code_names
 from livehist.shipping.explicit_settings import ANY_ATTRIBUTE
 
@@ -150,8 +150,6 @@ def _find_initial_values(instance_type: type, snapshot: StateSnapshot) -> dict[s
 def list_lazy_variables(snapshot: StateSnapshot, artifact: AnalysisArtifact) -> list[LazyVariable]:
     """Return the client's variables that the analysis's code assigns, and that no longer are None, False or zero."""
     explicit_names = set(artifact.explicit_names)
-    if artifact.format_version == FIRST_CHECKED_FORMAT_VERSION:  # It does not distinguish attributes.
-        explicit_names |= {f".{name}" for name in explicit_names}
     record_by_id = {id(record.owner): record for record in snapshot.origins if isinstance(record, records.DictRecord)}
     functions = [record.owner for record in snapshot.origins if type(record.owner) is FunctionType]
     writers = [function for function in functions if dis.opmap["STORE_GLOBAL"] in function.__code__.co_code[::2]]

@@ -24,7 +24,7 @@ from livehist.analysis_state.withheld_arguments import WithheldArguments
 from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.environment.library_patches import replace_attributes
 from livehist.model.failures import AnalysisRefusedError
-from livehist.shipping.artifact import FIRST_CHECKED_FORMAT_VERSION, AnalysisArtifact
+from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.local_modules import get_module_name, is_local_path
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.shipping.withheld_values import WithheldValue
@@ -105,12 +105,12 @@ class WithheldInputGuard:
         directory: WorkingDirectory,
         artifact: AnalysisArtifact,
         open_pickle: Callable[[], BinaryIO],
+        unchecked_modules: list[str],
     ) -> None:
         self.directory = directory
         self.opened_files = OpenedFiles(directory.path, directory.files_directory)
         self._withheld_names = set(map(os.fsdecode, environment.withheld_names)) - os.environ.keys()
-        is_compared = artifact.format_version >= FIRST_CHECKED_FORMAT_VERSION
-        self._imported_modules = [] if is_compared else environment.imported_modules
+        self._imported_modules = unchecked_modules
         self._open_pickle = open_pickle
         self._source_names = artifact.source_lines.keys()  # `inspect` and numba look for them before `linecache`.
         self._error: AnalysisRefusedError | None = None

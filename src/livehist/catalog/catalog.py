@@ -17,9 +17,6 @@ from msgspec.structs import replace
 
 from livehist.catalog.cluster_scan import ClusterScan, GetSites
 from livehist.catalog.manifest_store import ManifestStore
-from livehist.catalog.manifests import (
-    assign_public_names,
-)
 from livehist.catalog.names import (
     ADMIN_USER,
     DATASET_PREFIX,
@@ -39,6 +36,7 @@ from livehist.errors import (
     UnavailableError,
 )
 from livehist.events.index.file_index import INTERPRETATION_VERSION
+from livehist.migrations.catalog.entries import migrate_entry_files
 from livehist.model.client_messages import (
     Datasets,
 )
@@ -46,7 +44,6 @@ from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import ShareDataset
 from livehist.model.files import DatasetInfo, FileListVersion, FilePattern, FileRecord, Manifest, Origin
-from livehist.model.urls import strip_credentials
 from livehist.storage.blobs.names import FILE_LIST_OWNER, sum_blob_bytes
 from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.storage.metadata.fenced import FencedStore
@@ -100,11 +97,12 @@ class Catalog:
         for key, value in datasets.items():
             entry = decode(value, CatalogEntry)
             self.entries[entry.key] = entry
-            if entry.format_version == 1:
-                with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
-                    await self._migrate_entry(entry)
-            elif entry.format_version not in (2, 3, 4, 5):
-                check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION)
+            check_format_version(f"catalog entry {key}", entry.format_version, ENTRY_FORMAT_VERSION, oldest=1)
+            with contextlib.suppress(UnavailableError):  # A lost blob must not prevent every leader from starting.
+                if (files := await migrate_entry_files(entry, self._blobs, self.manifests)) is not None:
+                    migrated = replace(entry, format_version=ENTRY_FORMAT_VERSION)
+                    with self.url_indexes.open_cache() as url_cache:
+                        await self.update_dataset(migrated, files, url_cache, entry.index_version)
             if entry.index_table_blob:
                 await self.url_indexes.load_table(entry.index_table_blob)
         self.known_roots = {key.removeprefix(ROOT_PREFIX) for key in roots}
@@ -302,18 +300,6 @@ class Catalog:
             byte_count = self._blob_bytes_by_user[user] = sum_blob_bytes(names)
             del self._new_bytes_by_user[user]
         return byte_count + self._new_bytes_by_user[user]
-
-    async def _migrate_entry(self, entry: CatalogEntry) -> None:
-        """Replace an entry of format 1 if its files' names have credentials. Existing queries keep their manifest."""
-        if b"://" not in (content := bytes(await self._blobs.get(entry.patterns_blob))):
-            return
-        info, patterns = entry.info, await run_gil_bound(decode, content, list[FilePattern])
-        if any(strip_credentials(item.pattern) != item.pattern for item in patterns):
-            files = await run_gil_bound(assign_public_names, (await self.get_manifest(info.manifest_blob)).files)
-            with self.url_indexes.open_cache() as url_cache:
-                await self.update_dataset(
-                    replace(entry, format_version=ENTRY_FORMAT_VERSION), files, url_cache, entry.index_version
-                )
 
     def _remove_entry(self, key: str) -> None:
         if previous := self.entries.pop(key, None):

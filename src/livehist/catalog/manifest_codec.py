@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from livehist.migrations.catalog import read_manifest_version_1
+from livehist.migrations.catalog.manifests import read_manifest_version_1
 from livehist.model.codec import Buffer, check_format_version, decode
 from livehist.model.file_table import MANIFEST_FORMAT_VERSION, UNCOMPRESSED_FORMAT_VERSION, FileTable, StoredManifest
 from livehist.model.files import FileRecord
@@ -22,6 +22,5 @@ def decode_manifest(blob: str, content: Buffer) -> FileTable:
     """The table refers to `content`."""
     if (version := decode(content, _Header).format_version) == 1:
         return read_manifest_version_1(content)
-    if version != UNCOMPRESSED_FORMAT_VERSION:
-        check_format_version(f"manifest {blob}", version, MANIFEST_FORMAT_VERSION)
+    check_format_version(f"manifest {blob}", version, MANIFEST_FORMAT_VERSION, oldest=UNCOMPRESSED_FORMAT_VERSION)
     return FileTable(decode(content, StoredManifest))

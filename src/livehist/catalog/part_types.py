@@ -8,21 +8,12 @@ from msgspec.structs import replace
 from livehist.model.derived import TYPE_DIGEST_BYTES, DerivedPart, Encoding
 
 
-def list_outdated_parts(parts: Sequence[DerivedPart]) -> list[DerivedPart]:
-    """Return the parts of release 188a457 whose columns no new part has, if that release has written them wrongly."""
-    new_parts = [part for part in parts if part.encoding and part.promotion_key]
-    if not any(part.notes is None or part.notes.is_revised for part in new_parts):
-        return []
-    new_keys = set(map(_get_name_key, new_parts))
-    return [part for part in parts if part.encoding and _get_name_key(part) not in new_keys]
-
-
 def omit_empty_parts(parts: list[DerivedPart]) -> list[DerivedPart]:
     """A data set without any row keeps one part, which has its columns."""
     return [part for part in parts if part.file.entry_count or part.encoding is None] or parts[:1]
 
 
-def _get_name_key(part: DerivedPart) -> tuple[Encoding | None, bytes]:
+def get_name_key(part: DerivedPart) -> tuple[Encoding | None, bytes]:
     return part.encoding, part.type_key[:TYPE_DIGEST_BYTES]
 
 
@@ -40,7 +31,7 @@ class TypeTemplates:
             for part in {(part.encoding, part.type_key): part for part in parts}.values()
         ]
         for template in templates:
-            self._templates[_get_name_key(template)].append(template)
+            self._templates[get_name_key(template)].append(template)
         self._common_templates = list({_get_promotion_key(template): template for template in templates}.values())
 
     def list_templates(self, part: DerivedPart) -> list[DerivedPart]:
@@ -48,7 +39,7 @@ class TypeTemplates:
 
         The booleans of parts with other columns than `part` do not count.
         """
-        own = self._templates[_get_name_key(part)]
+        own = self._templates[get_name_key(part)]
         own_keys = set(map(_get_promotion_key, own))
         others = [item for item in self._common_templates if item.encoding == part.encoding]
         if part.encoding is None or (len(own) == 1 and all(_get_promotion_key(item) in own_keys for item in others)):

@@ -2,7 +2,6 @@
 
 import copy
 import functools
-import posixpath
 import uuid
 from collections.abc import Mapping
 from pathlib import Path
@@ -15,6 +14,7 @@ from coffea.processor import ProcessorABC
 
 from livehist.coffea.errors import ExceptionClasses, is_caused_by
 from livehist.errors import InvalidRequestError
+from livehist.migrations.coffea.fileset_entries import build_name_items
 from livehist.model.codec import decode
 from livehist.model.failures import SkippedChunkError
 from livehist.model.files import FileRecord
@@ -38,25 +38,15 @@ def _load_fileset_paths() -> dict[str, DatasetPaths]:
 
 
 class FilesetEntry:
-    """The items of a data set's metadata that travel with the code. An earlier release's has name and paths too."""
+    """The items of a data set's metadata that travel with the code."""
 
     __livehist_shared__ = True
-    _prefix = ""
-    _path_by_name: Mapping[str, str] = {}
 
     def __init__(self, metadata: Mapping[str, Any]) -> None:
         self._metadata = dict(metadata)
 
-    def _find_path(self, logical_name: str) -> str:
-        if (paths_by_base_name := vars(self).get("_paths_by_base_name")) is not None:
-            paths = paths_by_base_name.get(posixpath.basename(logical_name), [])
-            return next((path for path in paths if f"/{path}".endswith(f"/{logical_name}")), logical_name)
-        return self._path_by_name.get(logical_name, self._prefix + logical_name)
-
     def build_metadata(self, logical_name: str | None) -> dict[str, Any]:
-        file_items = {} if logical_name is None else {"filename": self._find_path(logical_name)}
-        name_items = {"dataset": vars(self)["name"]} if "name" in vars(self) else {}
-        return copy.deepcopy(self._metadata) | name_items | file_items
+        return copy.deepcopy(self._metadata) | build_name_items(vars(self), logical_name)
 
 
 class _SchemaSettings:
@@ -163,9 +153,3 @@ class ProcessorAnalysis:
             return output
         column_names = {f"{item.branch}-{key_to_tuple(item.buffer_key)[3]}" for item in access_log}
         return {"output": output, "columns": column_names}
-
-
-class CountingProcessorAnalysis(ProcessorAnalysis):
-    """Replaces the base class in the stored queries of releases that counted booleans, so that they can be resumed."""
-
-    _marks_booleans = False

@@ -75,6 +75,5 @@ def _read_identity(path: Path) -> ClusterIdentity:
     except (msgspec.DecodeError, ValueError) as error:
         logger.warning("%s is corrupt, so this node adopts the ID of the next leader: %s", path, error)
         return ClusterIdentity()
-    if record.format_version != 1:
-        check_format_version(path, record.format_version, FORMAT_VERSION)
+    check_format_version(path, record.format_version, FORMAT_VERSION, oldest=1)
     return ClusterIdentity(record.cluster_id, record.term_token)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livehist.environment.store import DEFAULT_ENVIRONMENT_CACHE_BYTES
 from livehist.errors import InvalidRequestError
-from livehist.migrations.deploy import migrate_node_config
+from livehist.migrations.deploy.node_config import migrate_node_config
 from livehist.model.files import StorageRoot, is_url
 from livehist.transport.addresses import is_loopback, split_address
 from livehist.transport.credentials import TlsFiles

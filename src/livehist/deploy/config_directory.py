@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from livehist.client.settings import URL_PREFIX, ClientSettings, save_settings
 from livehist.deploy.certificates import CertificateAuthority
-from livehist.deploy.config import MasterConfig, NodeConfig, decode_config, encode_config
+from livehist.deploy.config import MasterConfig, NodeConfig, encode_config
 from livehist.system.durable_files import write_private_file
 from livehist.transport.addresses import split_address
 from livehist.transport.credentials import TlsFiles
@@ -57,12 +57,6 @@ class ConfigDirectory:
             config = replace(config, admin_token=hash_admin_token(config.admin_token))
         write_private_file(path := self.get_generated_path(config.name).with_suffix(suffix), encode_config(config))
         return path
-
-    def migrate_generated_configs(self) -> None:
-        """Move them out of secrets/, where an earlier release wrote them."""
-        for path in sorted(self.path.glob("secrets/generated/[!.]*")):
-            self.write_generated_config(decode_config(path), path.suffix)
-            path.unlink()
 
     def revoke_node(self, name: str) -> None:
         """Make the nodes that are written from now on refuse every certificate that `name` has had."""

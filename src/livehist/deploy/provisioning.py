@@ -12,6 +12,7 @@ from livehist.deploy.config_directory import ConfigDirectory
 from livehist.deploy.edited_settings import merge_edited_settings
 from livehist.deploy.topology import Topology, TopologyPlanner
 from livehist.errors import InvalidRequestError
+from livehist.migrations.deploy.generated_configs import migrate_generated_configs
 from livehist.transport.addresses import split_address
 
 logger = logging.getLogger(__name__)
@@ -61,7 +62,7 @@ def initialize_cluster(
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid topology: {error}") from error
     directory = ConfigDirectory(output_directory)
-    directory.migrate_generated_configs()
+    migrate_generated_configs(directory)
     # The last four are relative to a node's directory, for machines that receive the whole output directory.
     hidden_paths = [topology.install_directory, "../../nodes", "../../secrets", "../../generated", "../../client.toml"]
     # Release 188a457 did not record what it generated.

@@ -42,8 +42,7 @@ from livehist.analysis_state.working_directory import WorkingDirectory
 from livehist.environment.pandas_options import set_changed_options
 from livehist.executor.protocol import ANALYSIS_FILE, FILES_DIRECTORY, PIECES_DIRECTORY
 from livehist.executor.splitting import call_unmonitored
-from livehist.model.codec import decode
-from livehist.shipping.artifact import FIRST_ORDERED_FORMAT_VERSION, AnalysisArtifact
+from livehist.migrations.executor import decode_artifact, select_legacy_rules
 from livehist.shipping.behaviors import list_behavior_data
 from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
@@ -75,7 +74,8 @@ class AnalysisLoader:
     ) -> None:
         self._analysis: Any = None
         self.snapshot = StateSnapshot(library_objects)
-        self.artifact = decode((code_directory / ANALYSIS_FILE).read_bytes(), AnalysisArtifact)
+        self.artifact = decode_artifact((code_directory / ANALYSIS_FILE).read_bytes())
+        legacy_rules = select_legacy_rules(self.artifact, environment)
         self._pieces_directory = code_directory / PIECES_DIRECTORY
         self._open_pickle = functools.partial(self.artifact.open_pickle, self._pieces_directory)
         self._working_directory = working_directory
@@ -83,16 +83,19 @@ class AnalysisLoader:
         self._import_hook = ImportHook(
             code_directory / FILES_DIRECTORY, self._observe_import, environment.module_layouts
         )
-        self.input_guard = WithheldInputGuard(environment, working_directory, self.artifact, self._open_pickle)
+        self.input_guard = WithheldInputGuard(
+            environment, working_directory, self.artifact, self._open_pickle, legacy_rules.unchecked_modules
+        )
         directories = [code_directory / FILES_DIRECTORY, working_directory.path]
-        self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_client_secret)
+        has_other_secret = not (has_client_secret or legacy_rules.refills_sets)
+        self._import_check = ImportCheck(self.artifact, directories, self.input_guard, has_other_secret)
         self.function_caches = FunctionCaches(self._import_check, self.input_guard)
         self._package_names = {name for name in self.artifact.libraries if name not in sys.modules}
         self._package_names -= sys.stdlib_module_names
-        self._counts_booleans = not environment.client_directory  # The releases that did so did not send it.
+        self._replaced_classes = legacy_rules.replaced_classes
         self._set_orders, self._module_set_orders = environment.set_orders, environment.module_set_orders
         self._pickled_layouts = environment.pickled_layouts
-        SetRecord.is_refilled = self.artifact.format_version < FIRST_ORDERED_FORMAT_VERSION
+        SetRecord.is_refilled = legacy_rules.refills_sets
         self._call_settings, self._process_records = environment.call_settings, list[Record]()
         set_client_digests(environment.generator_digests)
         self._seed = _IMPORT_SEED
@@ -215,7 +218,7 @@ class AnalysisLoader:
         undo_repeated_changes(previous_snapshot, self._import_check.package_names)
         self._set_pandas_options()
         unpickler = AnalysisUnpickler(
-            self._open_pickle(), self._counts_booleans, self._set_orders, self._pickled_layouts, self._map_buffers()
+            self._open_pickle(), self._replaced_classes, self._set_orders, self._pickled_layouts, self._map_buffers()
         )
         compiled_keys = compute_current_keys()
         analysis = unpickler.load()

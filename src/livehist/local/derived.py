@@ -289,8 +289,7 @@ def _read_manifest(directory: Path) -> _Manifest:
         manifest = msgspec.json.decode(path.read_bytes(), type=_Manifest)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidRequestError(f"cannot read {path}: {error}; restore or delete it") from None
-    if manifest.format_version not in (1, 2):
-        check_format_version(path, manifest.format_version, MANIFEST_FORMAT_VERSION)
+    check_format_version(path, manifest.format_version, MANIFEST_FORMAT_VERSION, oldest=1)
     return manifest
 
 

@@ -49,8 +49,7 @@ class RootAccess:
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(READERS_PREFIX)).items():
             record = self._records[key.removeprefix(READERS_PREFIX)] = decode(value, _ReadersRecord)
-            if record.format_version != 1:
-                check_format_version(key, record.format_version, READERS_FORMAT_VERSION)
+            check_format_version(key, record.format_version, READERS_FORMAT_VERSION, oldest=1)
         self._saved_records = self._records.copy()
 
     def set_declarations(self, declarations: Iterable[Mapping[str, AccessRule]]) -> None:

@@ -9,12 +9,12 @@ with derived files, since a backup may be taken during a term.
 """
 
 import asyncio
-import hashlib
 import logging
 import secrets
 
 from msgspec import Struct
 
+from livehist.migrations.master import UPGRADED_ID_PREFIX, migrate_cluster_id
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import JobTag
 from livehist.storage.metadata.fenced import FencedStore
@@ -24,8 +24,6 @@ PREFIX = "history/"
 RECORD_FORMAT_VERSION = 1
 MAX_TERM_COUNT = 10_000  # The files of an older term's jobs are deleted only once a leader has seen them referenced.
 SAVE_INTERVAL_SECONDS = 1.0
-UPGRADED_ID_PREFIX = "upgraded"  # One release stored it alone. A site accepts an ID that extends its own.
-_TOKEN_HASH_ITERATIONS = 100_000  # Every node sees the ID, and an operator may have chosen a short token.
 
 logger = logging.getLogger(__name__)
 
@@ -40,10 +38,7 @@ class _TermRecord(Struct, frozen=True):
 
 
 class TermLog:
-    """`cluster_id` is valid after `load`. New metadata gets a random one.
-
-    Each backup of an earlier release's metadata must get the same one, so that follows from `admin_token`.
-    """
+    """`cluster_id` is valid after `load`. New metadata gets a random one."""
 
     def __init__(self, store: FencedStore, admin_token: str) -> None:
         self.cluster_id = ""
@@ -66,10 +61,8 @@ class TermLog:
             check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
         keys = sorted(records, key=lambda key: records[key].index)
         self._job_counts |= {key.removeprefix(PREFIX): records[key].job_count for key in keys[-MAX_TERM_COUNT:]}
-        self.cluster_id = records[keys[-1]].cluster_id if keys else await self._create_cluster_id()
-        if self.cluster_id == UPGRADED_ID_PREFIX:
-            digest = hashlib.pbkdf2_hmac("sha256", self._admin_token.encode(), b"cluster ID", _TOKEN_HASH_ITERATIONS, 8)
-            self.cluster_id += f"-{digest.hex()}"
+        stored_id = records[keys[-1]].cluster_id if keys else await self._create_cluster_id()
+        self.cluster_id = migrate_cluster_id(stored_id, self._admin_token)
         self._index = records[keys[-1]].index + 1 if keys else 0
         await self._store.commit(dict.fromkeys(keys[:-MAX_TERM_COUNT]) | self.encode_record())
 

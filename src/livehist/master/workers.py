@@ -70,8 +70,7 @@ class WorkerTable:
     async def load(self) -> None:
         for key, value in (await self._store.get_prefix(WORKER_PREFIX)).items():
             record = self._records[key.removeprefix(WORKER_PREFIX)] = decode(value, _WorkerRecord)
-            if record.format_version not in (1, 2):
-                check_format_version(key, record.format_version, RECORD_FORMAT_VERSION)
+            check_format_version(key, record.format_version, RECORD_FORMAT_VERSION, oldest=1)
         for key, value in (await self._store.get_prefix(SUBMASTER_PREFIX)).items():
             drain = decode(value, _DrainRecord)
             check_format_version(key, drain.format_version, DRAIN_FORMAT_VERSION)

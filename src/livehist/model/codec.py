@@ -66,8 +66,9 @@ def count_bytes(buffers: Sequence[Buffer]) -> int:
     return sum(memoryview(buffer).nbytes for buffer in buffers)
 
 
-def check_format_version(subject: object, actual: int, expected: int) -> None:
-    if actual != expected:
+def check_format_version(subject: object, actual: int, expected: int, oldest: int | None = None) -> None:
+    """The caller also reads the versions from `oldest` on."""
+    if not (oldest or expected) <= actual <= expected:
         raise ProtocolError(f"{subject} has format version {actual}; this release reads version {expected}")
 
 

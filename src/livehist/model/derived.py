@@ -84,7 +84,7 @@ class DerivedPart(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def promotion_key(self) -> bytes:
-        """The last hash of `compute_type_key`, which is empty up to release 188a457."""
+        """The last hash of `compute_type_key`, which the earliest releases did not store."""
         return self.type_key[2 * TYPE_DIGEST_BYTES :]
 
 

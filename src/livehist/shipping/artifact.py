@@ -9,11 +9,7 @@ from msgspec import Struct
 from livehist.shipping.pieces import Segment, open_segments
 
 ANALYSIS_FORMAT_VERSION = 8
-# Version 1 differs from 2 only in the names of livehist's modules in its pickles, which `AnalysisUnpickler` translates.
-# Earlier versions lack fields that have defaults.
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8)
-FIRST_CHECKED_FORMAT_VERSION = 3  # Earlier ones have no `ExpectedImport`.
-FIRST_ORDERED_FORMAT_VERSION = 4  # The sets of earlier ones do not have the client's order.
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8)  # See migrations/executor.py and migrations/shipping.py.
 
 
 class ValueSummary(NamedTuple):

@@ -421,7 +421,7 @@ def pickle_or_omit(value: Any, max_bytes: int = sys.maxsize, reductions: Mapping
 
 
 class AnalysisUnpickler(pickle.Unpickler):
-    """With `counts_booleans`, a coffea processor's booleans are merged as in releases 2d79583 and 0b0f531.
+    """`replaced_classes` has the module and name of each class that replaces a pickled one.
 
     `set_orders` is from `list_set_orders`, and `layouts` from `read_pickled_layouts`.
     """
@@ -429,13 +429,13 @@ class AnalysisUnpickler(pickle.Unpickler):
     def __init__(
         self,
         data: bytes | BinaryIO,
-        counts_booleans: bool = False,
+        replaced_classes: Mapping[tuple[str, str], tuple[str, str]] = {},
         set_orders: Mapping[int, list[int]] = {},
         layouts: Mapping[int, SetLayout] = {},
         buffers: Iterable[memoryview] = (),
     ) -> None:
         super().__init__(io.BytesIO(data) if isinstance(data, bytes) else data, buffers=buffers)
-        self._counts_booleans, self._set_orders, self._layouts = counts_booleans, set_orders, layouts
+        self._replaced_classes, self._set_orders, self._layouts = replaced_classes, set_orders, layouts
         self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
         self._filled_ids: set[int] = set()
         self._unchecked_sets: dict[int, tuple[list[Any], bool]] = {}  # The members, and whether their order counts.
@@ -452,9 +452,7 @@ class AnalysisUnpickler(pickle.Unpickler):
         return values[0]
 
     def find_class(self, module_name: str, name: str) -> Any:
-        if self._counts_booleans and (module_name, name) == ("livehist.coffea.adapter", "ProcessorAnalysis"):
-            name = "CountingProcessorAnalysis"
-        return super().find_class(*translate_name(module_name, name))
+        return super().find_class(*self._replaced_classes.get((module_name, name)) or translate_name(module_name, name))
 
     def persistent_load(self, identifier: tuple[Any, ...]) -> object:
         set_type, items, *numbers = identifier  # Format version 4 has added the index, and 5 the count of members.

@@ -10,9 +10,9 @@ from coffea.nanoevents import NanoAODSchema
 from msgspec.structs import replace
 
 import livehist
-from livehist.catalog.part_types import list_outdated_parts
 from livehist.coffea import ProcessorAnalysis
 from livehist.local import run
+from livehist.migrations.catalog.parts import list_outdated_parts
 from livehist.model.derived import OUTDATED_PART_ERROR
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")

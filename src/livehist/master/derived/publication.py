@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from livehist.catalog.derived import PartGroup, group_products, group_small_parts, list_group_files
-from livehist.catalog.part_types import list_outdated_parts
 from livehist.master.derived.audit import Audit, Copy, ReplicasByName
 from livehist.master.derived.lost_parts import list_lost_chunks, replace_parts
 from livehist.master.derived.placement import MIN_COPY_COUNT
 from livehist.master.derived.query_files import RepairOutcome
+from livehist.migrations.catalog.parts import list_outdated_parts
 from livehist.model.chunks import Chunk, ChunkPlan
 from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, PartsByTarget, Target, list_part_files
 from livehist.model.derived_messages import CombineParts, RecomputeChunk

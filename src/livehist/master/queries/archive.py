@@ -63,10 +63,9 @@ class QueryArchive:
 
     def add_volume(self, key: str, value: bytes) -> None:
         volume = decode(value, ArchiveVolume)
-        if volume.format_version in range(1, VOLUME_FORMAT_VERSION):
+        check_format_version(key, volume.format_version, VOLUME_FORMAT_VERSION, oldest=1)
+        if volume.format_version < VOLUME_FORMAT_VERSION:
             volume = replace(volume, is_compact=False)
-        else:
-            check_format_version(key, volume.format_version, VOLUME_FORMAT_VERSION)
         self._volumes[key] = volume
         self._count_borrowed_code(volume, 1)
         self.blob_names.add_unloaded_volume(key, volume.names_blob)

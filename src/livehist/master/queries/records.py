@@ -8,23 +8,17 @@ from pyroaring import BitMap
 
 from livehist.catalog.names import ADMIN_USER
 from livehist.master.queries.diagnostics import Diagnostics
-from livehist.model.codec import check_format_version
 from livehist.model.files import DatasetInfo
 from livehist.model.queries import Code, LogRecord, QueryInfo
 from livehist.model.time_breakdown import TimeBreakdown
 
-RECORD_FORMAT_VERSION = 5
+RECORD_FORMAT_VERSION = 5  # Each version has only added fields that have defaults.
 VOLUME_FORMAT_VERSION = 5
 DEFINITION_PREFIX = "queries/definition/"
 STATE_PREFIX = "queries/state/"
 # A release without the archive fails to decode these values as states, instead of deleting the volumes' blobs.
 ARCHIVE_PREFIX = STATE_PREFIX + "archive/"
 QUERY_ID_LENGTH = 16
-
-
-def check_record_version(subject: str, version: int) -> None:
-    if version not in (1, 2, 3, 4):  # Later versions only add fields that have defaults.
-        check_format_version(subject, version, RECORD_FORMAT_VERSION)
 
 
 class StorageUsage(NamedTuple):

@@ -25,14 +25,13 @@ from livehist.master.queries.records import (
     EncodedQuery,
     QueryDefinition,
     QueryState,
-    check_record_version,
 )
 from livehist.master.queries.status import can_change
 from livehist.master.queries.total import Total, load_partial
 from livehist.merging.handles import EncodedPartial
 from livehist.merging.store import ResultStore, is_lost, wait_until_complete
 from livehist.model.client_messages import ViewHeader
-from livehist.model.codec import decode, encode
+from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import list_part_files
 from livehist.model.files import DatasetInfo
 from livehist.model.message import Done, Message
@@ -113,7 +112,8 @@ class StoredQuery:
     @classmethod
     def decode_records(cls, definition: bytes, state: bytes, storage: QueryStorage) -> Self:
         decoded_state = decode(state, QueryState)
-        check_record_version(f"query {decoded_state.info.id}", decoded_state.format_version)
+        subject = f"query {decoded_state.info.id}"
+        check_format_version(subject, decoded_state.format_version, RECORD_FORMAT_VERSION, oldest=1)
         return cls(decode(definition, QueryDefinition), decoded_state, storage)
 
     @property

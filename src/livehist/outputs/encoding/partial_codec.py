@@ -294,8 +294,7 @@ def _decode_first_part(data: memoryview, source_id: int) -> tuple[PartialFields,
     check_format(magic == _MAGIC, "magic number")
     parts, checksum = SectionReader(data[_PREFIX.size :]), 0
     header_data, body = parts.read_section(header_size), parts.read_section(body_size)
-    if version not in (1, 2, 3, 4, 5, 6):
-        check_format_version("the partial", version, FORMAT_VERSION)
+    check_format_version("the partial", version, FORMAT_VERSION, oldest=1)
     if version != 1:
         checksum = compute_checksum([data[: len(data) - len(parts.remaining)]])
         check_format(parts.read_section(_CHECKSUM_BYTES) == checksum.to_bytes(_CHECKSUM_BYTES, "little"), "checksum")

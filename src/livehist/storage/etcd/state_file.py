@@ -97,8 +97,7 @@ class MemberStateFile:
         except msgspec.DecodeError as error:
             logger.error("%s is corrupt: %s", self._path, error)
             return
-        if record.state.version not in (1, 2):
-            check_format_version(self._path, record.state.version, STATE_VERSION)
+        check_format_version(self._path, record.state.version, STATE_VERSION, oldest=1)
         if record.checksum not in (None, _hash_state(record.state)):
             logger.error("%s is corrupt: it does not match its checksum", self._path)
             return

@@ -57,8 +57,7 @@ def _decode_record(value: bytes | None) -> _LeaderRecord:
     if value is None:
         return _LeaderRecord(RECORD_VERSION, 0, "", None)
     record = decode(value, _LeaderRecord)
-    if record.version != 1:
-        check_format_version(_LEADER_KEY, record.version, RECORD_VERSION)
+    check_format_version(_LEADER_KEY, record.version, RECORD_VERSION, oldest=1)
     return record
 
 

@@ -1,0 +1,1 @@
+"""Earlier versions of the catalog's records."""

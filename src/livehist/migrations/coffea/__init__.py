@@ -1,0 +1,1 @@
+"""The coffea adapter's objects in the pickles of earlier releases."""
