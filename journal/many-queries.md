@@ -71,8 +71,6 @@ The same records shorten a trial. Three masters, six files, the client beside th
 
 The move keeps complete queries' records small, and the archive as it was. If the leader fails before it, the total stays in the record.
 
-## Retry policies on one attempt table: not kept
+## Retry policies on one attempt table
 
-`StartupFailures` and `ChunkFailures` were put on one table of failures by cause and child, in d0cca2e3. They lost 17 lines, and the table added 34. The leader's half was not finished: by a count of its attributes it would have saved about six more.
-That commit's tests were not run. The four policies share little but the word: one ranks workers by a chunk's last failure, one times rounds of workers, one rounds of sites, and one intersects bitmaps by replica. A shared record
-gave its fields another meaning in each. Less code needs fewer rules, and each rule has a fault test. With one rule of rounds for chunks too, three successive attempts need not reach three workers, which P4's final retry relies on.
+See [attempt-table.md](attempt-table.md).

@@ -34,5 +34,4 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | While a skim runs on 480 workers, all queries stall for 4 to 13 s. With its files stored, a leader's loss stops views for 15 s. The inventories of all workers are suspected. | [One run each](where-the-time-goes.md#c03f213a-480-workers) |
 | That skim's combinations failed, since sub-masters did not answer `LocateRoots` within 5 s. Nine saved chunks of a dead worker were recomputed; the loss of all their copies was not verified. | The same |
 | On 480 workers, a sole holder with 15% of a core becomes unreachable, and queries over its files end `incomplete`. | The same |
-| `cluster up` without `--config-directory` suggests `livehist generate`. `pool run` prints "1 jobs", and each refusal by `sbatch` twice. | An independent model that followed the pool guide |
 | A master with an empty disk did not rejoin during 4 s of quorum. | One fault run |

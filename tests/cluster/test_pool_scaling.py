@@ -79,7 +79,7 @@ def check_adoption_and_replacement(pool, options, list_job_ids, remove_job):
     scaler.kill()
     scaler.wait()
     scaler = start_scaler(pool, *options, "--min", 1, "--max", 1)
-    wait_until(lambda: "Adopted 1 jobs" in scaler.log_path.read_text())
+    wait_until(lambda: "Adopted 1 job of" in scaler.log_path.read_text())
     assert list(list_job_ids()) == [job_id]
     earlier_workers = pool.list_workers()
     remove_job(job_id)

@@ -15,6 +15,7 @@ from typer import Argument, Option
 from livehist.cli.options import omit_unset, parse_assignments, parse_toml_assignments
 from livehist.cli.terminal import print_line, print_table
 from livehist.errors import InvalidRequestError
+from livehist.model.plurals import format_count
 
 if TYPE_CHECKING:
     from livehist.deploy.hosting import ClusterRecord
@@ -223,7 +224,10 @@ def _parse_port_range(text: str) -> range:
 def _list_sites(directory: Path) -> dict[str, str]:
     sites = {path.name: str(path) for path in sorted(directory.glob("[!.]*")) if path.is_dir()}
     if not sites:
-        raise InvalidRequestError(f"{directory} has no site directories: pass --site, or run `livehist generate`")
+        raise InvalidRequestError(
+            f"{directory} has no site directories. Pass --site NAME=ROOT for your own data, or --config-directory for "
+            "the nodes that `livehist cluster init` wrote. `livehist generate` writes example data there."
+        )
     return sites
 
 
@@ -254,7 +258,8 @@ def _print_masters(masters: list["MasterStatus"]) -> None:
 
 
 def _print_status(status: "ClusterStatus") -> None:
-    print_line(f"Leader {status.leader}, term {status.term}; {len(status.queries)} queries running or queued")
+    queries = format_count(len(status.queries), "query", "queries")
+    print_line(f"Leader {status.leader}, term {status.term}; {queries} running or queued")
     if len(status.masters) > 1:
         _print_masters(status.masters)
     rows = [

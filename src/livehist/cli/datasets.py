@@ -14,6 +14,7 @@ from typer import Argument, Option
 from livehist.cli.options import pass_client
 from livehist.cli.terminal import error_console, format_quantity, format_time, print_line, print_table
 from livehist.errors import InvalidRequestError, ReadError
+from livehist.model.plurals import format_count
 
 if TYPE_CHECKING:
     from livehist.client.client import Client
@@ -50,7 +51,7 @@ def _parse_metadata_item(item: str) -> tuple[str, Any]:
 
 def summarize_dataset(info: "DatasetInfo") -> str:
     size = format_quantity(info.byte_count, "B")
-    summary = f"{info.name}: {info.file_count:,} files, {info.event_count:,} events, {size}"
+    summary = f"{info.name}: {format_count(info.file_count, 'file')}, {format_count(info.event_count, 'event')}, {size}"
     return f"{summary}; {_describe_unavailable_files(info)}" if info.unavailable_file_count else summary
 
 
@@ -173,7 +174,8 @@ def unshare_dataset(client: "Client", name: str, user: str) -> None:
 @pass_client
 def download_dataset(client: "Client", name: str, output_directory: Path) -> None:
     """Copy the files of a data set that a query wrote to this machine."""
-    print_line(f"Downloaded {len(client.download_dataset(name, output_directory)):,} files to {output_directory}")
+    paths = client.download_dataset(name, output_directory)
+    print_line(f"Downloaded {format_count(len(paths), 'file')} to {output_directory}")
 
 
 @dataset_app.command("list")

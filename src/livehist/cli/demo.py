@@ -13,6 +13,7 @@ from typer import Argument, Option
 from livehist.cli.datasets import summarize_dataset
 from livehist.cli.terminal import is_interactive, print_line
 from livehist.errors import InvalidRequestError, LivehistError
+from livehist.model.plurals import format_count
 
 if TYPE_CHECKING:
     from livehist.client.client import Client
@@ -65,7 +66,7 @@ def generate_files(
         )
     except OSError as error:
         raise LivehistError(f"cannot write to {directory}: {error}") from error
-    print_line(f"Wrote {len(names):,} files, {name}/*.root, under {', '.join(map(str, roots.values()))}")
+    print_line(f"Wrote {format_count(len(names), 'file')}, {name}/*.root, under {', '.join(map(str, roots.values()))}")
 
 
 def _show_spectrum(client: "Client", duration: float) -> None:

@@ -15,6 +15,7 @@ from typer import Option
 from livehist.cli.options import inject_connection, parse_toml_assignments
 from livehist.cli.terminal import print_line, print_table
 from livehist.errors import InvalidRequestError
+from livehist.model.plurals import format_count
 
 if TYPE_CHECKING:
     from livehist.client.pools import PoolClient
@@ -128,8 +129,9 @@ def run_pool(
         template = JobTemplate(build_job_name(token_path), command, slots, token_path, log_directory, options)
         jobs = BatchJobs(resources.enter_context(contextlib.closing(create_provider(provider, template))))
         logs = "" if provider == "kubernetes" else f" Their logs are in {log_directory}"
-        print_line(f"Scaling pool {name} from {min_count} to {max_count} jobs, named {template.name}.{logs}")
+        job_range = f"from {min_count} to {format_count(max_count, 'job')}"
+        print_line(f"Scaling pool {name} {job_range}, named {template.name}.{logs}")
         if len(jobs):
-            print_line(f"Adopted {len(jobs)} jobs of an earlier `pool run`")
+            print_line(f"Adopted {format_count(len(jobs), 'job')} of an earlier `pool run`")
         policy = ScalingPolicy(min_count, max_count, slots, target_seconds, idle_seconds)
         Scaler(jobs, policy, functools.partial(client.get_demand, name)).run()

@@ -1,6 +1,7 @@
 """Slurm, HTCondor and local processes, through Parsl's providers."""
 
 import json
+import logging
 import os
 import shlex
 import subprocess
@@ -24,6 +25,9 @@ _LIST_COMMANDS = {
     "slurm": ["squeue", "--me", "--noheader", "--format=%i %j"],
     "htcondor": ["condor_q", "-af:j", "Err"],
 }
+
+# Parsl logs the output of a failed `sbatch`, which its exception also has.
+logging.getLogger(providers.SlurmProvider.__module__).addFilter(lambda record: record.funcName != "submit")
 
 
 def _create_provider(name: ProviderName, template: JobTemplate) -> Any:

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from livehist.errors import LivehistError, UnavailableError
 from livehist.membership.batch_jobs import BatchJobs
 from livehist.membership.scaling import ScalingPolicy
+from livehist.model.plurals import format_count
 from livehist.model.pool_messages import Demand
 
 DEMAND_INTERVAL_SECONDS = 0.5
@@ -35,10 +36,10 @@ class Scaler:
                 try:
                     self.scale_pool(time.monotonic())
                 except UnavailableError as error:
-                    logger.warning("keeping %d jobs: %s", len(self._jobs), error)
+                    logger.warning("keeping %s: %s", format_count(len(self._jobs), "job"), error)
                 time.sleep(DEMAND_INTERVAL_SECONDS)
         finally:
-            logger.info("cancelling %d jobs", len(self._jobs))
+            logger.info("cancelling %s", format_count(len(self._jobs), "job"))
             self._jobs.cancel_jobs(len(self._jobs))
 
     def scale_pool(self, now: float) -> None:
@@ -61,13 +62,17 @@ class Scaler:
                 self._record_failures([str(error)])
         if len(self._jobs) != previous_count:
             logger.info(
-                "%d jobs, %d workers; %d queries have about %.0f s of slot time left",
-                *(len(self._jobs), demand.worker_count, demand.query_count, demand.slot_seconds),
+                "%s, %s; %s with about %.0f s of slot time left",
+                format_count(len(self._jobs), "job"),
+                format_count(demand.worker_count, "worker"),
+                format_count(demand.query_count, "query", "queries"),
+                demand.slot_seconds,
             )
 
     def _record_failures(self, descriptions: list[str]) -> None:
-        for description in descriptions:
-            logger.warning("%s", description)
         self._failed_round_count += not len(self._jobs)
-        if self._failed_round_count >= MAX_FAILED_ROUND_COUNT:
+        is_final = self._failed_round_count >= MAX_FAILED_ROUND_COUNT
+        for description in descriptions[:-1] if is_final else descriptions:
+            logger.warning("%s", description)
+        if is_final:
             raise LivehistError(f"no job has become a worker in {MAX_FAILED_ROUND_COUNT} attempts; {descriptions[-1]}")

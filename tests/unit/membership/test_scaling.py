@@ -47,9 +47,10 @@ class FailingJobs(list):
         return [self.pop() for _ in range(len(self))]
 
 
-def test_jobs_that_never_become_workers_end_the_scaler_with_their_cause():
+def test_jobs_that_never_become_workers_end_the_scaler_with_their_cause(caplog):
     scaler = Scaler(FailingJobs(), create_policy(min_job_count=2), lambda _: NO_DEMAND)
     for index in range(3):
         scaler.scale_pool(index * STATUS_INTERVAL_SECONDS)
     with pytest.raises(LivehistError, match=r"in 3 attempts.*cannot join"):
         scaler.scale_pool(3 * STATUS_INTERVAL_SECONDS)
+    assert caplog.text.count("cannot join") == 5  # The error has the sixth.
