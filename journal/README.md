@@ -179,4 +179,5 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [What a first use from an installed package found](first-use.md)
 - [Dependency versions](dependency-versions.md)
 - [Layout, names and deletions after 0b0f531](source-layout.md)
+- [One attempt table for the retry policies](attempt-table.md)
 - [Open leads](open-leads.md)
