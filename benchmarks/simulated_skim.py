@@ -1,7 +1,8 @@
 """A skim of 64,000 parts on 480 simulated workers, under faults: `python -m benchmarks.simulated_skim`.
 
 Three masters, etcd and six sub-masters are real processes, behind emulated links of 40 ms. The workers run the
-production server and replication, with executors that sleep and stores in memory. A part lists its source files.
+production server, replication and reads of parts, with executors that sleep and stores in memory. A part lists its
+source files. Connections use TLS, except those between two workers, whose handshakes need more cores than one machine has.
 5% of the workers stop for good, among them all holders of some parts. Then the leader is killed, and a site is cut off.
 A second query reads every published file and checks the rows.
 """
@@ -11,6 +12,8 @@ import asyncio
 import contextlib
 import functools
 import gc
+import itertools
+import math
 import multiprocessing
 import random
 import time
@@ -34,31 +37,34 @@ from benchmarks.simulated_workers import (
     format_file_name,
 )
 from benchmarks.timing import wait_until
+from livehist.deploy.certificates import CertificateAuthority
 from livehist.deploy.config import load_config
+from livehist.deploy.config_directory import NODE_TLS_FILES
 from livehist.deploy.files import raise_file_limit
 from livehist.environment.profile import get_profile
 from livehist.errors import ReadError, UnavailableError
 from livehist.events.index.block_ranges import pack_buffers
 from livehist.events.index.file_index import IndexBuilder
 from livehist.events.index.store import encode_record
-from livehist.executor.protocol import AppendBlock, RunSpec, SealFile
+from livehist.executor.protocol import AppendBlock, ReadRemote, RunSpec, SealFile
 from livehist.file_service.derived_service import DerivedService
-from livehist.file_service.remote import read_remote_ranges
+from livehist.file_service.remote import read_remote_index, read_remote_ranges
 from livehist.model.catalog_messages import ListFiles, Listing, ReadIndex, ReadRanges
 from livehist.model.codec import decode, encode
 from livehist.model.derived import DERIVED_ROOT_PREFIX, Encoding, Target, parse_query_id
-from livehist.model.files import FileRecord, StorageRoot
+from livehist.model.files import ColumnPrediction, FileRecord, StorageRoot
 from livehist.model.queries import Usage
 from livehist.outputs.partial import Partial
 from livehist.outputs.tree import Outputs
-from livehist.tasks import map_bounded
-from livehist.transport.credentials import Credentials
+from livehist.transport.credentials import Credentials, load_node_credentials
 from livehist.transport.interface import Reply
 from livehist.transport.tcp import TcpNetwork
 from livehist.worker.derived.executor_requests import write_parts
+from livehist.worker.derived.part_reads import PartReads
 from livehist.worker.derived.replication import Replicator
 from livehist.worker.derived.run_files import DerivedStorage, RunFiles
 from livehist.worker.executors.interface import RunResult
+from livehist.worker.reads.friends import FriendReader
 from livehist.worker.root_directory import RootDirectory
 from livehist.worker.server import WorkerServer
 from tests.simulation.timed_executors import TimedExecutors
@@ -67,6 +73,8 @@ INPUT, SKIM = "input", "skim"
 ROWS_PER_PART = 100
 EMPTY_INDEX = IndexBuilder().build_index(b"", "Events")
 CUT_SECONDS = 20.0
+SILENCE_SECONDS = 30.0
+MIN_REPORTED_GAP_SECONDS = 3.0
 
 
 class MemoryStore:
@@ -107,17 +115,40 @@ class MemoryStore:
 class SiteNetwork(TcpNetwork):
     """The third byte of a worker's address is the index of its site. `faults.cut_site` is that of the isolated one."""
 
-    def __init__(self, credentials, site_index, faults):
+    def __init__(self, credentials, site_index, faults, first_packet_seconds):
         super().__init__(credentials)
-        self._site_index, self._faults = site_index, faults
+        self._site_index, self._faults, self._first_packet_seconds = site_index, faults, first_packet_seconds
+        self._plain_network = TcpNetwork(Credentials(cluster_secret="workers"))
+        self._ready_times = {}  # By address: from when, and until when, packets pass without a delay.
+
+    async def listen(self, address, handler):
+        address = await super().listen(address, handler)
+        await self._plain_network.listen(address.replace("127.1.", "127.2."), handler)
+        return address
+
+    async def close(self):
+        await self._plain_network.close()
+        await super().close()
 
     async def call(self, address, *arguments, timeout, **options):
-        if address.startswith("127.1.") and (site_index := int(address.split(".")[2])) != self._site_index:
+        if not address.startswith("127.1."):
+            return await super().call(address, *arguments, timeout=timeout, **options)
+        start, stop = self._ready_times.get(address, (0, -math.inf))
+        if (now := time.monotonic()) > stop:
+            start = now + random.uniform(0, self._first_packet_seconds)
+        self._ready_times[address] = start, now + SILENCE_SECONDS
+        await asyncio.sleep(max(0, start - now))
+        if (site_index := int(address.split(".")[2])) != self._site_index:
             if self._faults.cut_site in (site_index, self._site_index):
                 await asyncio.sleep(timeout)
                 raise UnavailableError(f"{address} has not answered within {timeout:g} s")
             await asyncio.sleep(0.04)
-        return await super().call(address, *arguments, timeout=timeout, **options)
+        plain_address = address.replace("127.1.", "127.2.")
+        return await self._plain_network.call(plain_address, *arguments, timeout=timeout, **options)
+
+
+def format_host(worker_index):
+    return f"127.1.{worker_index % len(SITES)}.{worker_index // len(SITES) + 1}"
 
 
 class SkimWorker(TimedExecutors):
@@ -132,14 +163,14 @@ class SkimWorker(TimedExecutors):
         self._arguments, self._index, self._network = arguments, index, network
 
     async def serve(self, submaster):
-        site_index, number = self._index % len(SITES), self._index // len(SITES)
         handler = SimpleNamespace(
             handle_message=lambda message: server.handle_message(message),
             handle_request=lambda request: server.handle_request(request),
         )
-        address = await self._network.listen(f"127.1.{site_index}.{number + 1}:0", handler)
+        address = await self._network.listen(f"{format_host(self._index)}:0", handler)
         self._directory = RootDirectory(self._network, lambda: server.get_parent_address())
         self._storage = DerivedStorage(self.store, Replicator(address, self._network, self._directory).replicate_file)
+        self._friends = FriendReader(self, self.root_names, self._directory)
         call_executor = functools.partial(write_parts, self, self._directory)
         server = WorkerServer(
             name=f"worker{self._index}",
@@ -181,11 +212,28 @@ class SkimWorker(TimedExecutors):
         """The rows of a simulated chunk do not depend on its splits."""
 
     async def execute_located_run(self, spec, run_id):
+        reads, checksums = PartReads(spec, self._friends.serve_read), []
         try:
-            contents = await map_bounded(self._read_part, [part.file for part in spec.chunks[0].file.friends], 12)
-        except ReadError as error:
+            for index, part in enumerate(spec.chunks[0].file.friends):
+                await reads.serve_read(ReadRemote(0, friend_index=index))
+                (content,) = await reads.serve_read(ReadRemote(0, [(0, part.file.size)], friend_index=index))
+                checksums += decode(content, list[int])
+        except (ReadError, UnavailableError) as error:
             return RunResult(printed_text=str(error))
-        return await self._write_part(spec.job, spec.chunks[0], [item for content in contents for item in content])
+        return await self._write_part(spec.job, spec.chunks[0], checksums)
+
+    def locate_file(self, chunk, servers):
+        """This and `serve_read` stand in for `ReadService`."""
+
+    async def serve_read(self, spec, servers, request):
+        file = spec.chunks[0].file
+        if (root := file.replicas[0]) not in servers:
+            return [self.store.files[file.name]]
+        if request.ranges is None:
+            return await read_remote_index(
+                self._network, servers[root], root, file, ColumnPrediction(frozenset(), 0, 0)
+            )
+        return [await read_remote_ranges(self._network, servers[root], root, file, [])]
 
     async def compute_result(self, job, run, servers):
         files, checksum = RunFiles(self._storage), 0
@@ -227,12 +275,13 @@ class SkimWorker(TimedExecutors):
         raise ReadError(f"no replica of {file.name} is reachable")
 
 
-async def serve_workers(arguments, process_index, submasters, connection):
+async def serve_workers(arguments, process_index, submasters, tls_directory, connection):
     """Answer each (indexes of workers to stop, index of the cut site) with the workers' states."""
     faults, workers, tasks = SimpleNamespace(cut_site=None), {}, {}
     for index in range(process_index, arguments.workers, arguments.processes):
         submaster = submasters[index % len(SITES)]
-        network = SiteNetwork(Credentials(cluster_secret=submaster.cluster_secret), index % len(SITES), faults)
+        files = NODE_TLS_FILES.resolve_paths(lambda name, index=index: str(tls_directory / str(index) / name))
+        network = SiteNetwork(load_node_credentials(files), index % len(SITES), faults, arguments.first_packet_seconds)
         workers[index] = SkimWorker(arguments, index, network)
         tasks[index] = asyncio.create_task(workers[index].serve(submaster))
     gc.disable()  # A collection would stall every worker of this process at once.
@@ -255,8 +304,13 @@ def start_workers(cluster, arguments, resources):
     context = multiprocessing.get_context("spawn")
     submasters = [load_config(node.config_path) for node in cluster.nodes if node.role == "submaster"]
     pipes = [context.Pipe() for _ in range(arguments.processes)]
+    authority = CertificateAuthority(cluster.state_directory / "config" / "secrets" / "node.pem")
+    tls_directory = cluster.state_directory / "simulated"
+    for index in range(arguments.workers):
+        authority.issue_certificate(f"worker{index}", [format_host(index)], tls_directory / str(index), NODE_TLS_FILES)
     for index, (_, connection) in enumerate(pipes):
-        (process := context.Process(target=run_workers, args=(arguments, index, submasters, connection))).start()
+        worker_arguments = arguments, index, submasters, tls_directory, connection
+        (process := context.Process(target=run_workers, args=worker_arguments)).start()
         resources.callback(process.kill)
 
     def command_workers(stopped_indexes=(), cut_site=None):
@@ -321,7 +375,10 @@ def watch_skim(cluster, client, query, arguments):
         0.0,
         dict(cpu_seconds),
     )
+    view_times, event_count = [0.0], 0
     while not (info := query.get_info()).status.is_final and time.monotonic() < start_time + arguments.timeout:
+        if event_count < (event_count := info.event_count):
+            view_times.append(time.monotonic() - start_time)
         time.sleep(0.5)
         for master in masters:
             with contextlib.suppress(psutil.Error):
@@ -334,6 +391,9 @@ def watch_skim(cluster, client, query, arguments):
             print(f"{seconds:4.0f} s: {fraction:4.0%} saved, leader {load:4.0%}", flush=True)
             printed_at, previous = seconds, dict(cpu_seconds)
     print(f"{info.status.value} after {time.monotonic() - start_time:.0f} s {info.error or ''}")
+    gaps = [(start, stop - start) for start, stop in itertools.pairwise(view_times)]
+    long_gaps = (f"{gap:.1f} s at {start:.0f} s" for start, gap in gaps if gap >= MIN_REPORTED_GAP_SECONDS)
+    print("gaps between views:", ", ".join(long_gaps) or f"all under {MIN_REPORTED_GAP_SECONDS:g} s")
     if info.status.value != "complete":
         raise SystemExit(f"the skim is not complete; missing: {query.get_view().missing[:3]}")
     if saved_seconds is not None:
@@ -349,8 +409,10 @@ def parse_arguments():
     parser.add_argument("--parts", type=int, default=64_000)
     parser.add_argument("--part-bytes", type=int, default=500_000, help="nominal; parts under 2 MiB are combined")
     parser.add_argument("--chunk-seconds", type=float, default=0.6)
-    parser.add_argument("--processes", type=int, default=12, help="processes that simulate the workers")
+    parser.add_argument("--processes", type=int, default=30, help="processes that simulate the workers")
     parser.add_argument("--faults", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument("--first-packet-seconds", type=float, default=1.0, help="maximum delay to a silent worker")
+    parser.add_argument("--directory", help="an empty directory that keeps the nodes' state and logs")
     parser.add_argument("--timeout", type=float, default=300.0)
     return parser.parse_args()
 
@@ -359,7 +421,8 @@ def main():
     arguments = parse_arguments()
     with contextlib.ExitStack() as resources:
         settings = {"master": {"user_quota_bytes": 10**13}}
-        cluster = livehist.LocalCluster(dict.fromkeys(SITES), 0, master_count=3, node_settings=settings)
+        options = {"master_count": 3, "node_settings": settings, "tls": True, "state_directory": arguments.directory}
+        cluster = livehist.LocalCluster(dict.fromkeys(SITES), 0, **options)
         resources.enter_context(cluster)
         command_workers, client = start_workers(cluster, arguments, resources), cluster.connect()
         wait_until(

@@ -102,6 +102,20 @@ def test_files_of_a_destroyed_worker_get_a_new_second_copy(monkeypatch):
     assert any(outcome.counts["data set relocated"] for outcome in outcomes)
 
 
+def test_loss_of_adjacent_workers_costs_no_saved_chunk(monkeypatch):
+    async def destroy_workers(script):
+        await script.wait_for_coverage()
+        for host in sorted(script.world.list_hosts("worker"), key=lambda host: host.name)[:3]:
+            host.is_destroyed = True
+            host.process.kill()
+        assert await script.wait_for_status(timeout=120) is Status.COMPLETE
+        assert not script.world.counts["chunk recomputed"]
+
+    run_script(
+        monkeypatch, destroy_workers, replicas=[("s0-root",)], seed=DERIVED_SEEDS[0], sites=["s0"], worker_count=6
+    )
+
+
 @pytest.mark.parametrize(("full_sites", "status"), [(["s0"], Status.COMPLETE), (["s0", "s1"], Status.FAILED)])
 def test_query_ends_although_a_site_cannot_store_any_file(monkeypatch, full_sites, status):
     async def fill_disks(script):

@@ -35,14 +35,15 @@ class FakeStores:
 
     Repairs that copy files wait while `delays_repairs`, and the tasks of publications while `delays_attempts`.
     With `has_reader`, the manifest is that of a running query. `error` is that of an unreadable manifest.
+    With `inherits_files`, they were written in an earlier term.
     """
 
     def __init__(self, roots):
-        self.machine = DerivedMachine(lambda tag, _: tag == TAG)
+        self.machine = DerivedMachine(lambda tag, _: tag == TAG, lambda _: self.inherits_files)
         self.disks = defaultdict(dict)
         self.nodes, self.full_roots, self.cut_links = {}, set(), set()
         self.manifest_files, self.saved_files, self.is_running = [], [], False
-        self.delays_repairs = self.delays_attempts = self.has_reader = False
+        self.delays_repairs = self.delays_attempts = self.has_reader = self.inherits_files = False
         self.delayed_commands, self.recomputed_ranks = [], []
         self.is_draining_by_root, self.error = {}, ""
         self.now, self.restart_count, self.audit_count = 0.0, 0, 0

@@ -98,6 +98,9 @@ class TermLog:
         """A record of the job's query stands in for a count that its term has not saved."""
         return tag.token in self._job_counts and (has_query_record or tag.number <= self._job_counts[tag.token])
 
+    def is_inherited(self, tag: JobTag) -> bool:
+        return tag.token != self._token
+
     async def _create_cluster_id(self) -> str:
         """The term does not show that metadata is new, since the first ones may end before they commit anything."""
         is_new = all(key.startswith(UNCHECKED_PREFIXES) for key in await self._store.get_prefix(""))

@@ -15,6 +15,7 @@ class LocateRoots(Message):
     and `roots` are excluded.
     """
 
+    is_background = True
     roots: tuple[str, ...] = ()
     writer_root: str = ""
 
@@ -136,6 +137,7 @@ class StoreResult(Message):
 class RelayCall(Message):
     """From the leader to a sub-master, which passes `request` on to the server of `root`."""
 
+    is_background = True
     root: str
     request: StoreRequest
 

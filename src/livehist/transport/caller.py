@@ -17,7 +17,7 @@ from livehist.transport.frames import Accepted, Envelope, ExternalEnvelope, Fail
 from livehist.transport.handover import ReceiveExternally
 from livehist.transport.interface import OutgoingMessage, Response
 from livehist.transport.links import WorkerLinks
-from livehist.transport.pool import ConnectionPool
+from livehist.transport.pool import BackgroundPool, ConnectionPool
 from livehist.transport.socket_options import DEAD_PEER_TIMEOUT_SECONDS, get_round_trip_seconds
 
 # One TCP stream is limited to its send buffer per round trip. See journal/bulk-transfer.md.
@@ -34,6 +34,7 @@ class Caller:
         self._pool = ConnectionPool(credentials, links)
         # Large payloads reuse the connections whose congestion windows and buffers have already grown.
         self._bulk_pool = ConnectionPool(credentials, links, BULK_IDLE_TIMEOUT_SECONDS)
+        self._background_pool = BackgroundPool(credentials, links)
 
     async def call(
         self,
@@ -47,6 +48,8 @@ class Caller:
         size = count_bytes(payload)
         check_payload_size(size, frames.MAX_PAYLOAD_BYTES if self._is_node else frames.MAX_USER_PAYLOAD_BYTES)
         pool = self._bulk_pool if size > frames.MAX_INLINE_PAYLOAD_BYTES else self._pool
+        if isinstance(message, Message) and message.is_background:
+            pool = self._background_pool
         connections = [await self._acquire_connection(pool, address, timeout, is_peer_stalled)]
 
         async def add_connection() -> None:
@@ -84,6 +87,7 @@ class Caller:
     def close(self) -> None:
         self._pool.close()
         self._bulk_pool.close()
+        self._background_pool.close()
 
     async def _acquire_connection(
         self, pool: ConnectionPool, address: str, timeout: float, is_peer_stalled: Callable[[], bool]

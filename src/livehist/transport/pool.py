@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import ssl
+import weakref
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from livehist.errors import AuthenticationError, LivehistError, ProtocolError, UnavailableError
 from livehist.tasks import limit_running_time
@@ -19,6 +21,7 @@ from livehist.transport.stream import Stream
 
 MAX_IDLE_CONNECTIONS_PER_ADDRESS = 32
 MAX_POOLED_ADDRESSES = 512
+MAX_BACKGROUND_HANDSHAKES_PER_ADDRESS = 2
 # A new attempt replaces one whose SYN retransmissions have begun to back off.
 _CONNECT_ATTEMPT_SECONDS = 2.0
 
@@ -35,14 +38,8 @@ class ConnectionPool:
         self._is_closed = False
 
     async def acquire(self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool) -> Connection:
-        idle_connections = self._idle_by_address.get(address)
-        while idle_connections:
-            connection, timer = idle_connections.popitem()
-            timer.cancel()
-            if connection.stream.is_open:
-                connection.stream.is_peer_stalled = is_peer_stalled
-                return connection
-        return await self.open_connection(address, timeout, is_peer_stalled)
+        connection = self._take_idle_connection(address, is_peer_stalled)
+        return connection or await self.open_connection(address, timeout, is_peer_stalled)
 
     def release(self, address: str, connection: Connection) -> None:
         idle_connections = self._idle_by_address[address] = self._idle_by_address.pop(address, {})
@@ -95,6 +92,16 @@ class ConnectionPool:
         except (OSError, UnicodeError) as error:
             raise UnavailableError(f"cannot connect to {address}: {str(error) or 'timed out'}") from error
 
+    def _take_idle_connection(self, address: str, is_peer_stalled: Callable[[], bool]) -> Connection | None:
+        idle_connections = self._idle_by_address.get(address)
+        while idle_connections:
+            connection, timer = idle_connections.popitem()
+            timer.cancel()
+            if connection.stream.is_open:
+                connection.stream.is_peer_stalled = is_peer_stalled
+                return connection
+        return None
+
     def _expire_connection(self, address: str, connection: Connection) -> None:
         del self._idle_by_address[address][connection]
         if connection.stream.is_open and not self._idle_by_address[address]:
@@ -114,6 +121,39 @@ class ConnectionPool:
             raise build_error(answer)
         if not isinstance(answer, Accepted):
             raise ProtocolError(f"expected Accepted, received {type(answer).__name__}")
+
+
+@dataclass
+class _HandshakeQueue:
+    permits: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_BACKGROUND_HANDSHAKES_PER_ADDRESS))
+    failure_count: int = 0
+    error: str = ""
+
+
+class BackgroundPool(ConnectionPool):
+    """Opens few connections to an address at a time, so a burst of calls mostly reuses them.
+
+    A TLS handshake takes milliseconds of both event loops, and hundreds at once stall them for seconds. A failed one
+    also fails the calls that wait behind it, which therefore need equal timeouts. See journal/handshake-bursts.md.
+    """
+
+    def __init__(self, credentials: Credentials, links: WorkerLinks) -> None:
+        super().__init__(credentials, links)
+        self._queues = weakref.WeakValueDictionary[str, _HandshakeQueue]()  # By address.
+
+    async def acquire(self, address: str, timeout: float, is_peer_stalled: Callable[[], bool] = bool) -> Connection:
+        if connection := self._take_idle_connection(address, is_peer_stalled):
+            return connection
+        queue = self._queues.setdefault(address, _HandshakeQueue())
+        failure_count = queue.failure_count
+        async with queue.permits:
+            if queue.failure_count != failure_count:
+                raise UnavailableError(queue.error)
+            try:
+                return await super().acquire(address, timeout, is_peer_stalled)
+            except UnavailableError as error:
+                queue.failure_count, queue.error = queue.failure_count + 1, str(error)
+                raise
 
 
 async def _connect_stream(host: str, port: int, timeout: float) -> Stream:

@@ -1,12 +1,13 @@
 """What a publication does when workers are absent or fail."""
 
+import re
 from collections import Counter
 
 import pytest
 from pyroaring import BitMap
 
 from livehist.catalog.derived import Product, group_small_parts
-from livehist.master.derived.placement import CopyPlacement, StoreNode
+from livehist.master.derived.placement import MAX_ABSENCE_SECONDS, CopyPlacement, StoreNode
 from livehist.master.derived.publication import Publication
 from livehist.model.derived import OUTDATED_PART_ERROR, DerivedPart, Encoding, Target
 from livehist.model.derived_messages import CombineParts
@@ -268,3 +269,43 @@ def test_part_that_has_long_been_unreachable_is_recomputed_at_once(timeout_fract
     stores.start_publication(files, [build_type_key(b"int64")] * 2)
     stores.advance(10)
     assert stores.recomputed_ranks == expected_ranks
+
+
+def test_lost_part_is_logged_with_the_state_of_each_copy(caplog):
+    stores, publication = start_publication("a0 a1", "a0 a1 b0", "a0 a1")
+    stores.disks["a0"][name := stores.saved_files[0].name] = False
+    del stores.disks["a1"][name]
+    stores.advance(publication.job.options.unavailable_timeout + 10)
+    (message,) = (item for item in caplog.messages if item.startswith("recomputing"))
+    reasons = r"a0: corrupt; a1: not in its listing; b0: not attached for 6\d s"
+    assert re.fullmatch(rf"recomputing lost file {name} of \S+ \[0, \d+\): {reasons}", message)
+
+
+def test_copy_of_a_repair_is_awaited_although_the_recorded_ones_are_lost():
+    stores = FakeStores("a0 a1 a2")
+    stores.saved_files, stores.is_running = [stores.write_file("a0 a1")], True
+    stores.advance(5)
+    stores.detach_nodes("a1")
+    stores.advance(3 * MAX_ABSENCE_SECONDS)
+    assert stores.list_intact_roots(stores.saved_files[0].name) == ["a0", "a1", "a2"]
+    stores.detach_nodes("a2")
+    stores.machine.suspect_files([stores.saved_files[0].name])
+    stores.advance(5)
+    stores.erase_disks("a0")
+    publication = stores.start_publication(stores.saved_files, [build_type_key(b"int64")])
+    stores.advance(20)
+    stores.attach_nodes("a2")
+    stores.advance(10)
+    assert (stores.recomputed_ranks, publication.has_ended) == ([], True)
+
+
+@pytest.mark.parametrize(("is_inherited", "seconds", "expected_ranks"), [(1, 30, []), (1, 90, [0]), (0, 30, [0])])
+def test_new_leader_awaits_nodes_that_may_have_its_predecessors_copies(is_inherited, seconds, expected_ranks):
+    stores, publication = start_publication("a0 a1", "a0 a1", "a0 a1")
+    stores.inherits_files, name = is_inherited, stores.saved_files[0].name
+    stores.disks["b0"][name] = stores.disks["a0"].pop(name) and stores.disks["a1"].pop(name)
+    stores.advance(seconds)
+    stores.attach_nodes("b0")
+    stores.advance(10)
+    assert stores.recomputed_ranks == expected_ranks
+    assert has_intact_files(stores, publication)

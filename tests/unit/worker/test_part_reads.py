@@ -14,8 +14,9 @@ from livehist.worker.derived.part_reads import READ_AHEAD_PART_COUNT, PartReads
 PART_COUNT, PART_BYTES = 30, 1000
 
 
-def create_reads(read_friend):
-    files = (FileRecord(str(index), "Events", PART_BYTES, 10, b"", (), ()) for index in range(PART_COUNT))
+def create_reads(read_friend, parts_per_writer=PART_COUNT):
+    roots = (str(index // parts_per_writer) for index in range(PART_COUNT))
+    files = (FileRecord(str(index), "Events", PART_BYTES, 10, b"", (), (root,)) for index, root in enumerate(roots))
     parts = tuple(DerivedPart(file, 0, 0, b"") for file in files)
     return PartReads(SimpleNamespace(job=SimpleNamespace(combination=(None, parts))), read_friend)
 
@@ -51,3 +52,13 @@ def test_error_reaches_only_the_request_for_its_part():
             await reads.serve_read(ReadRemote(0, friend_index=1))
 
     asyncio.run(read_parts())
+
+
+def test_first_part_of_each_writer_is_requested_at_once():
+    async def read_friend(_, request):
+        indexes.add(request.friend_index)
+        return [b"index"]
+
+    indexes, reads = set(), create_reads(read_friend, parts_per_writer=10)
+    asyncio.run(reads.serve_read(ReadRemote(0, friend_index=0)))
+    assert indexes == {*range(READ_AHEAD_PART_COUNT), 20}

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from livehist.errors import UnavailableError
 from livehist.master.derived.placement import CopyPlacement, StoreNode
@@ -44,7 +45,7 @@ async def test_only_remote_node_with_space_gets_the_copy():
         addresses.append(address)
         return Response(StoreResult(error="no space" if address in full_roots else None), b"")
 
-    async def locate_remote_stores(writer_root, excluded_roots):
+    async def locate_remote_stores(writer_root, excluded_roots, may_wait):
         return {root: [root] for root in placement.list_remote_candidates(writer_root, excluded_roots)}
 
     addresses, full_roots, placement = [], [f"b{index}" for index in range(5)], CopyPlacement()
@@ -96,3 +97,18 @@ async def test_last_remote_node_is_tried_again_unless_its_failure_took_a_timeout
     replicator, delays = Replicator("a0:1", SimpleNamespace(call=call), directory), [0, None, 0, 5, None]
     copy_counts = [len((await replicator.replicate_file(FILE, "user")).replicas) for _ in range(5)]
     assert (copy_counts, delays) == ([2, 3, 2, 2, 2], [None])
+
+
+@pytest.mark.parametrize("worker_count", [2, 3, 4, 7, 80])
+@run_with_virtual_clock
+async def test_second_copies_go_to_the_opposite_worker_of_the_site(worker_count):
+    servers = {f"derived@a{index:02}": [f"a{index:02}:1"] for index in range(worker_count)}
+    directory = SimpleNamespace(
+        get_parent_address=lambda: "parent:1",
+        locate_roots=AsyncMock(return_value=servers | {"derived@a01-parent": ["parent:1"]}),
+        locate_remote_stores=AsyncMock(return_value={}),
+    )
+    network = SimpleNamespace(call=AsyncMock(return_value=Response(StoreResult(), b"")))
+    for index, (root, (address,)) in enumerate(servers.items()):
+        file = await Replicator(address, network, directory).replicate_file(replace(FILE, replicas=(root,)), "user")
+        assert file.replicas == (root, f"derived@a{(index + worker_count // 2) % worker_count:02}")

@@ -91,6 +91,7 @@ class Audit:
         silent_roots = inventory.names_by_root.keys() - self.names_by_root.keys()
         self._settled_names = self._find_settled_names()
         self._unsettled_files = [file for file in self.files if file.name not in self._settled_names]
+        self._update_unrecorded_roots()
         for name, file in self._file_by_name.items():
             if name not in self._settled_names and (holders := self.list_holders(name)):
                 self._plan_repair(file, holders, silent_roots, name in urgent_names, now)
@@ -105,12 +106,32 @@ class Audit:
         """Return whether a listed copy has been verified."""
         return any((root, file.name) in self._states.intact for root in self._roots_by_name[file.name])
 
+    def list_unlisted_roots(self, file: FileRecord) -> list[str]:
+        """Return the roots that are known to have had a copy of `file`, and whose listing is missing."""
+        return [root for root in self._list_known_roots(file) if root not in self.names_by_root]
+
     def find_absence_start(self, file: FileRecord, now: float) -> float:
         """Return since when `file` has certainly had no reachable copy: `now`, unless its unlisted roots have left."""
-        roots = [root for root in file.replicas if root not in self.names_by_root]
+        roots = self.list_unlisted_roots(file)
         if self.list_holders(file.name) or not self._placement.nodes.keys().isdisjoint(roots):
             return now
         return max([self._placement.started_at, *map(self._placement.get_change_time, roots)])
+
+    def describe_copies(self, file: FileRecord, absent_since: float, now: float) -> str:
+        """Say why each known copy of `file` is unusable. No audit has verified one since `absent_since`."""
+
+        def describe_copy(root: str) -> str:
+            if root not in self._placement.nodes:
+                left_at = max(self._placement.started_at, self._placement.get_change_time(root))
+                return f"not attached for {now - left_at:.0f} s"
+            if root not in self.names_by_root:
+                return f"no listing for {now - absent_since:.0f} s"
+            if file.name not in self.names_by_root[root]:
+                return "not in its listing"
+            is_corrupt = (root, file.name) in self._states.corrupt
+            return "corrupt" if is_corrupt else f"not verified for {now - absent_since:.0f} s"
+
+        return "; ".join(f"{root}: {describe_copy(root)}" for root in self._list_known_roots(file))
 
     def list_target_sites(self, copies: list[Copy]) -> set[str]:
         nodes = self._placement.nodes
@@ -150,6 +171,8 @@ class Audit:
                 self._roots_by_name[file.name].append(root)
             self.names_by_root.setdefault(root, set()).add(file.name)
             self._states.record_state(root, file.name, is_intact=True)
+            if root not in file.replicas:
+                self._states.unrecorded_roots_by_name.setdefault(file.name, set()).add(root)
 
     def find_moved_files(self) -> ReplicasByName:
         """Return the current replicas of each file that some record describes differently."""
@@ -177,6 +200,19 @@ class Audit:
             and (holders := set(self.list_holders(file.name)) - excluded_roots)
             and holders.isdisjoint(file.replicas)
         ]
+
+    def _list_known_roots(self, file: FileRecord) -> list[str]:
+        unrecorded_roots = sorted(self._states.unrecorded_roots_by_name.get(file.name, ()))
+        return list(dict.fromkeys([*file.replicas, *self._moved.get(file.name, ()), *unrecorded_roots]))
+
+    def _update_unrecorded_roots(self) -> None:
+        """A root without a listing keeps its copies, although `moved` may name others in their place."""
+        previous, current = self._states.unrecorded_roots_by_name, {}
+        for name in self._file_by_name.keys() & previous.keys() | {file.name for file in self._unsettled_files}:
+            roots = {root for root in previous.get(name, ()) if root not in self.names_by_root}
+            if roots := roots.union(self._roots_by_name[name]).difference(self._file_by_name[name].replicas):
+                current[name] = roots
+        self._states.unrecorded_roots_by_name = current
 
     def _find_settled_names(self) -> set[str]:
         """Return the files that are on exactly their recorded replicas, need no move, and have no suspect copy.

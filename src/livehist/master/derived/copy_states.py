@@ -12,6 +12,7 @@ class CopyStates:
     Every copy of `suspect_names` and on `suspect_roots` needs that verification, and with `suspects_all` any other too.
     `failed_sources` and `failed_targets` are the roots of the transfers that have failed since the last clean repair.
     `failure_counts_by_site` has the number of repairs in which a transfer to each site has failed.
+    `unrecorded_roots_by_name` has the copies that have been seen or made, and that no record names.
     """
 
     intact: set[tuple[str, str]] = field(default_factory=set)
@@ -22,6 +23,7 @@ class CopyStates:
     failed_sources: set[str] = field(default_factory=set)
     failed_targets: set[str] = field(default_factory=set)
     failure_counts_by_site: Counter[str] = field(default_factory=Counter)
+    unrecorded_roots_by_name: dict[str, set[str]] = field(default_factory=dict)
 
     def is_verified(self, root: str, name: str) -> bool:
         return (root, name) in self.intact or (root, name) in self.corrupt

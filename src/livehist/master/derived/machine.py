@@ -100,11 +100,13 @@ Command = StoreCommand | StartAttempt | EndPublication
 
 
 class DerivedMachine:
-    """`has_job` is `TermLog.has_job`."""
+    """`has_job` and `is_inherited` are those of `TermLog`."""
 
-    def __init__(self, has_job: Callable[[JobTag, bool], bool]) -> None:
+    def __init__(
+        self, has_job: Callable[[JobTag, bool], bool], is_inherited: Callable[[JobTag], bool] = lambda _: False
+    ) -> None:
         self.placement = CopyPlacement()
-        self._has_job = has_job
+        self._has_job, self._is_inherited = has_job, is_inherited
         self._closed_roots: frozenset[str] = (
             frozenset()
         )  # The draining ones, unless a new file could get no second copy.
@@ -281,8 +283,12 @@ class DerivedMachine:
         surplus = {}
         if inventory.references == files.references and not files.references.is_running and not inventory.error:
             surplus = self._take_surplus(query_id, audit)
+        files.listed_roots.update(audit.names_by_root)
         if publication := self._publications.get(query_id):  # No repair lies between the listings and its decision.
-            publication.receive_audit(audit, audit.find_moved_files(), self.placement.get_change_time, now)
+            get_search_start = self._build_search_starts(files)
+            publication.receive_audit(
+                audit, audit.find_moved_files(), self.placement.get_change_time, get_search_start, now
+            )
         user, is_urgent = files.references.user, publication is not None
         self._commands.append(
             RepairFiles(
@@ -361,6 +367,15 @@ class DerivedMachine:
 
     def _add_query(self, query_id: str) -> QueryFiles:
         return self._files_by_query.setdefault(query_id, QueryFiles())
+
+    def _build_search_starts(self, files: QueryFiles) -> Callable[[str], float]:
+        """Return a function that says, for a file name, since when the nodes with unknown copies have been unreachable.
+
+        An earlier leader may have copied a file to any node, including one that has not attached during this term.
+        """
+        roots = (files.digests_by_root.keys() | self._failure_counts_by_unswept_root.keys()) - files.listed_roots
+        start = max([self.placement.started_at, *map(self.placement.get_change_time, roots)])
+        return lambda name: start if self._is_inherited(parse_job_tag(name)) else -math.inf
 
     def _request_first_sweeps(self, roots: list[str], now: float) -> None:
         self._sweep_times |= dict.fromkeys(roots, now)

@@ -89,7 +89,7 @@ class DerivedManager:
         list_finished_ranks: Callable[[str], list[int] | None],
     ) -> None:
         self._list_finished_ranks = list_finished_ranks
-        self._machine = DerivedMachine(term_log.has_job)
+        self._machine = DerivedMachine(term_log.has_job, term_log.is_inherited)
         self._store = store
         self._references = references
         self._stores = stores

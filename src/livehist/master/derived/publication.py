@@ -1,5 +1,6 @@
 """The stages between a query's last batch and its data sets: combine small parts, audit, and recompute lost parts."""
 
+import logging
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
@@ -31,6 +32,8 @@ MIN_UNAVAILABLE_TIMEOUT = 10.0  # Long enough for the sites to find a new leader
 MAX_FAILED_REPAIR_COUNT = 2  # After that, a file is published with the verified copies that it has.
 MAX_LISTED_RANGE_COUNT = 50
 LOST_FILES_REASON = "its derived files have no intact, reachable copy in the current layout"
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -166,17 +169,26 @@ class Publication:
         self.started_tasks.remove(task)
 
     def receive_audit(
-        self, audit: Audit, moved: ReplicasByName, get_change_time: Callable[[str], float], now: float
+        self,
+        audit: Audit,
+        moved: ReplicasByName,
+        get_change_time: Callable[[str], float],
+        get_search_start: Callable[[str], float],
+        now: float,
     ) -> None:
-        """Decide on listings that have just been taken. `get_change_time` is that of `Placement`."""
+        """Decide on listings that have just been taken. `get_change_time` is that of `Placement`.
+
+        `get_search_start` says, by file name, since when every node that may have an unknown copy has been unreachable.
+        """
         self.moved = moved
         if self.unaudited_files is None or audit.new_files is not self.unaudited_files:
             return
         has_repair_failed = self._failed_repair_count >= MAX_FAILED_REPAIR_COUNT
         unverified_files = [file for file in self.unaudited_files if not audit.has_copy(file)]
         absent_files = [file for file in unverified_files if has_repair_failed or not audit.list_holders(file.name)]
-        if lost_names := self._find_lost_files(absent_files, audit, get_change_time, now):
-            self._plan_recomputations(lost_names, now)
+        if reasons_by_name := self._find_lost_files(absent_files, audit, get_change_time, get_search_start, now):
+            self._log_lost_files(reasons_by_name)
+            self._plan_recomputations(set(reasons_by_name), now)
         elif unverified_files or (self._needs_repair(audit) and not has_repair_failed):
             return
         elif self._promotion_errors and self._have_inputs_changed(get_change_time):
@@ -219,20 +231,38 @@ class Publication:
         self._queued_tasks = deque(task for task in self._queued_tasks if not is_equal(task.group))
 
     def _find_lost_files(
-        self, files: list[FileRecord], audit: Audit, get_change_time: Callable[[str], float], now: float
-    ) -> set[str]:
-        """A file is lost at once if each replica lacks it or is corrupt, and else after a timeout without a return."""
-        previous, self._absent_since_by_name, lost_names = self._absent_since_by_name, {}, set()
-        for file in map(self._relocate_file, files):
-            change_times = [get_change_time(root) for root in file.replicas if root not in audit.names_by_root]
+        self,
+        files: list[FileRecord],
+        audit: Audit,
+        get_change_time: Callable[[str], float],
+        get_search_start: Callable[[str], float],
+        now: float,
+    ) -> dict[str, str]:
+        """Return the state of the copies of each lost file, by name.
+
+        A file is lost at once if each of its nodes lacks it or is corrupt, and else after a timeout without a return.
+        """
+        previous, self._absent_since_by_name, reasons_by_name = self._absent_since_by_name, {}, {}
+        for file in files:
+            change_times = list(map(get_change_time, audit.list_unlisted_roots(file)))
             absent_since = max([previous.get(file.name, now), *change_times])
             if (left_at := audit.find_absence_start(file, now)) + self._unavailable_timeout <= self._started_at:
                 absent_since = left_at  # Its nodes were lost while the query ran.
-            if not (change_times or audit.list_holders(file.name)) or now >= absent_since + self._unavailable_timeout:
-                lost_names.add(file.name)
+            may_return = bool(change_times or audit.list_holders(file.name))
+            awaited_since = max(get_search_start(file.name), absent_since if may_return else -math.inf)
+            if now >= awaited_since + self._unavailable_timeout:
+                reasons_by_name[file.name] = audit.describe_copies(file, absent_since, now)
             else:
                 self._absent_since_by_name[file.name] = absent_since
-        return lost_names
+        return reasons_by_name
+
+    def _log_lost_files(self, reasons_by_name: Mapping[str, str]) -> None:
+        """A combined file is not logged, since it is only combined again."""
+        chunk_by_rank = {chunk.rank: chunk for chunk in (*self._plan.chunks, *self._empty_chunks)}
+        for part in (part for parts in self._parts.values() for part in parts if part.file.name in reasons_by_name):
+            name, chunk = part.file.name, chunk_by_rank[part.rank]
+            source = f"{chunk.file.name} [{chunk.start}, {chunk.stop})"
+            logger.warning("recomputing lost file %s of %s: %s", name, source, reasons_by_name[name])
 
     def _have_inputs_changed(self, get_change_time: Callable[[str], float]) -> bool:
         """Return whether an outage or a corrupt copy, which have ended, can explain the failed promotions."""

@@ -38,6 +38,7 @@ from livehist.tasks import cancel_tasks, get_time, map_bounded
 MAX_DATASETS_PER_QUERY = 2000
 MAX_METADATA_BYTES_PER_QUERY = 16 << 20  # Each data set gets its own copy of its source's metadata.
 MAX_CONCURRENT_DATASETS = 4  # Of one query. Storing each needs a connection to every other master.
+CHECKED_PART_COUNT = 1000  # The latest ones of each target, after each commit.
 POLL_SECONDS = 0.1
 RETRY_SECONDS = 0.5
 VIEW_INTERVAL_SECONDS = 3.0
@@ -105,7 +106,8 @@ class Publisher:
     async def check_targets(self, query: StoredQuery) -> None:
         """Call this after each commit. Raises `OutputError` if `query` writes data sets that it may not create."""
         assert query.total is not None
-        await self._check_parts(query, query.total.derived)
+        items = query.total.derived.items()  # The publication checks all parts.
+        await self._check_parts(query, {target: parts[:1] + parts[-CHECKED_PART_COUNT:] for target, parts in items})
 
     async def _check_parts(self, query: StoredQuery, parts: PartsByTarget) -> None:
         if not (targets_by_name := group_targets(parts, query.user)):

@@ -37,6 +37,7 @@ class RepairOutcome(NamedTuple):
 class QueryFiles:
     references: References = field(default_factory=References)
     digests_by_root: dict[str, int | None] = field(default_factory=dict)  # Of each root that may hold some.
+    listed_roots: set[str] = field(default_factory=set)  # At any audit of this term.
     needed_roots: set[str] = field(default_factory=set)
     held_names_by_root: dict[str, str] = field(default_factory=dict)  # One needed file that each root may hold.
     outdated_roots: set[str] = field(default_factory=set)  # Those of the manifests that are being replaced.

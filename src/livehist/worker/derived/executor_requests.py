@@ -1,11 +1,10 @@
 """What a publication asks of a worker's executors: to combine small parts, or to recompute lost ones."""
 
-import contextlib
 import itertools
 
 from msgspec.structs import replace
 
-from livehist.errors import LivehistError, UnavailableError
+from livehist.errors import UnavailableError
 from livehist.executor.protocol import FileLocation, RunSpec
 from livehist.model.chunks import Chunk
 from livehist.model.derived import PartsByTarget, list_part_files
@@ -22,15 +21,16 @@ _run_ids = itertools.count(-1, -1)  # The scheduler does not know these runs.
 
 
 def _describe_failure(result: RunResult) -> str:
-    return result.failures[0].message if result.failures else result.printed_text
+    if result.failures:
+        return result.failures[0].message
+    return result.printed_text or "the executor has not started the call, as after the expiry of the worker's lease"
 
 
 async def write_parts(pool: ExecutorPool, directory: RootDirectory, request: ExecutorRequest) -> PartsByTarget | None:
     if isinstance(request, RecomputeChunk):
         return await _recompute_chunk(pool, directory, request)
-    with contextlib.suppress(LivehistError):  # The reads of the parts then need no call to the leader.
-        await directory.locate_roots(tuple(sorted({root for part in request.parts for root in part.file.replicas})))
-    return await combine_parts(pool, request)
+    async with directory.pin_roots(tuple(sorted({root for part in request.parts for root in part.file.replicas}))):
+        return await combine_parts(pool, request)
 
 
 async def combine_parts(pool: ExecutorPool, request: CombineParts) -> PartsByTarget:

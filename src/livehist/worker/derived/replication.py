@@ -124,11 +124,11 @@ class Replicator:
         return get_time() < self._avoidances_by_root.get(root, _Avoidance()).end_time
 
     async def _find_remote_candidate(self, own_root: str, excluded_roots: set[str]) -> tuple[str, str] | None:
-        """While no leader answers, its last answer applies. A node that has left is tried as soon as it is back."""
+        """While no leader answers quickly, its last answer applies. A node that has left is tried as soon as it is back."""
         with contextlib.suppress(LivehistError):
             refusing_roots = [root for root, avoidance in self._avoidances_by_root.items() if avoidance.is_refusal]
             servers = await self._directory.locate_remote_stores(
-                own_root, tuple(filter(self._has_failed, refusing_roots))
+                own_root, tuple(filter(self._has_failed, refusing_roots)), may_wait=not self._remote_servers
             )
             for root in servers.keys() - self._remote_servers.keys() - set(refusing_roots):
                 self._avoidances_by_root.pop(root, None)
@@ -144,18 +144,21 @@ class Replicator:
         return next(((root, self._remote_servers[root][0]) for root in roots), None)
 
     async def _list_candidates(self, own_root: str, own_address: str, file_name: str = "") -> list[tuple[str, str]]:
-        """Prefer another host, then a worker, then the next name in a ring, which spreads the copies evenly.
+        """Prefer another host, then a worker, then the opposite name in a ring, which spreads the copies evenly.
 
-        A pool worker has no position in that ring, so its `file_name` decides.
+        Machines with adjacent names often share a rack, and fail together. A pool worker has no position in that ring,
+        so its `file_name` decides.
         """
         own_host, parent_address = own_address.rpartition(":")[0], self._directory.get_parent_address()
-
-        def build_sort_key(candidate: tuple[str, str]) -> tuple[bool, bool, bool, int, str]:
-            root, address = candidate
-            position = zlib.crc32((root + file_name).encode()) if file_name else root < own_root
-            shares_host = address.rpartition(":")[0] == own_host
-            return self._has_failed(root), shares_host, address == parent_address, position, root
-
         servers_by_root = await self._directory.locate_roots()
-        roots = filter(is_derived_root, servers_by_root.keys() - {own_root})
+        roots = sorted(filter(is_derived_root, servers_by_root.keys() - {own_root}))
+        roots.sort(key=lambda root: zlib.crc32((root + file_name).encode()) if file_name else root < own_root)
+        workers = [root for root in roots if servers_by_root[root][0] != parent_address]
+        nearer_roots = set(workers[: max(0, len(workers) - 1) // 2])
+
+        def build_sort_key(candidate: tuple[str, str]) -> tuple[bool, ...]:
+            root, address = candidate
+            shares_host = address.rpartition(":")[0] == own_host
+            return self._has_failed(root), shares_host, address == parent_address, root in nearer_roots
+
         return sorted(((root, servers_by_root[root][0]) for root in roots), key=build_sort_key)
