@@ -2,7 +2,7 @@
 
 Three masters, etcd and six sub-masters are real processes, behind emulated links of 40 ms. The workers run the
 production server, replication and reads of parts, with executors that sleep and stores in memory. A part lists its
-source files. Connections use TLS, except those between two workers, whose handshakes need more cores than one machine has.
+source files. Connections use TLS, except those between two workers, which would need too many cores.
 5% of the workers stop for good, among them all holders of some parts. Then the leader is killed, and a site is cut off.
 A second query reads every published file and checks the rows.
 """

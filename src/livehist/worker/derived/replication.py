@@ -124,7 +124,7 @@ class Replicator:
         return get_time() < self._avoidances_by_root.get(root, _Avoidance()).end_time
 
     async def _find_remote_candidate(self, own_root: str, excluded_roots: set[str]) -> tuple[str, str] | None:
-        """While no leader answers quickly, its last answer applies. A node that has left is tried as soon as it is back."""
+        """While the leader is slow, its last answer applies. A node that has left is tried as soon as it is back."""
         with contextlib.suppress(LivehistError):
             refusing_roots = [root for root, avoidance in self._avoidances_by_root.items() if avoidance.is_refusal]
             servers = await self._directory.locate_remote_stores(
