@@ -413,12 +413,12 @@ class ModelledCluster(Cluster):
 class VirtualClient:
     def __init__(self, world, address, files_by_dataset):
         self.model = world.scenario
-        self._world = world
+        self.world = world
         self._address = address
         self._plans = {name: ChunkPlan({name: files}) for name, files in files_by_dataset.items()}
 
     async def run_query(self, analysis, dataset, user="user", cancel_after=math.inf, speculation=True):
-        model, kernel, digest = self.model, self._world.kernel, hashlib.sha256(b"").hexdigest()
+        model, kernel, digest = self.model, self.world.kernel, hashlib.sha256(b"").hexdigest()
         await self._connect(ADMIN_TOKEN)(CreateToken(user, token := f"{user:_<40}"))
         call = self._connect(token)
         model.analysis_by_query[query_id := f"{len(model.analysis_by_query):016}"] = analysis
@@ -447,7 +447,7 @@ class VirtualClient:
         return Outcome(seconds, cpu_seconds / speed, times[1], max_gap, info.usage, times_by_event_count)
 
     def _connect(self, token):
-        network = SimulatedNetwork(self._world, self._world.hosts["client"], token)
+        network = SimulatedNetwork(self.world, self.world.hosts["client"], token)
         return functools.partial(network.call, self._address, timeout=10)
 
 

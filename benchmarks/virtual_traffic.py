@@ -32,6 +32,7 @@ HEAVY_FILE_FACTOR = 30.0
 SPEED_RANGE = (0.55, 1.1)  # Processors differ by up to 2x.
 ENDLESS_NEIGHBOR = Arrival(0.0, "neighbor", "neighbor", "endless", "whole-5-1")
 SLOW_HOLDER_SPEED, SLOW_HOLDER_SERVING_SPEED = 0.15, 0.12
+STARVED_SPEED, SILENT_SECONDS, SILENCE_INTERVAL_SECONDS = 0.1, 4.0, 10.0
 SHARED_SECONDS = 30.0
 # The analysis and the number of simultaneous queries of each user who competes for a share.
 BUSY_USERS = [("combinatorics", 1), ("combinatorics", 8), ("medium", 3), ("variations", 3), ("dimuon", 8), ("scan", 4)]
@@ -84,12 +85,32 @@ async def run_traffic(client: VirtualClient, arguments, datasets, rate_factor=1.
     return f"{'; '.join(cells)}; mean {mean_seconds:.2f}; longest gaps: {max_gaps}; {local_fraction:.0%} local"
 
 
-async def run_with_slow_holder(client: VirtualClient, arguments, datasets):
-    """The worker with the most unreplicated files is slow, and so is its file service."""
+async def interrupt_messages(world, worker):
+    """Repeatedly drop the messages between `worker` and all sub-masters, but not the bytes of its files."""
+    while True:
+        await asyncio.sleep(SILENCE_INTERVAL_SECONDS / 2)
+        for host in world.list_hosts("submaster"):
+            for link in itertools.permutations([worker, host]):
+                world.set_condition(("partition", *link), SILENT_SECONDS)
+        await asyncio.sleep(SILENCE_INTERVAL_SECONDS / 2)
+
+
+async def run_with_slow_holder(client: VirtualClient, arguments, datasets, is_starved=False):
+    """The worker with the most unreplicated files is slow, and so is its file service.
+
+    If it `is_starved`, its daemon knows that, and is often silent for longer than its sub-master's timeout.
+    """
     model = client.model
     [(name, _)] = Counter(file.replicas[0] for file in model.files if len(file.replicas) == 1).most_common(1)
     model.speed_by_worker[name], model.serving_speed_by_worker[name] = SLOW_HOLDER_SPEED, SLOW_HOLDER_SERVING_SPEED
+    tasks = []
+    if is_starved:
+        model.speed_by_worker[name] = model.serving_speed_by_worker[name] = STARVED_SPEED
+        model.workers[name].cpu_slowdown = 1 / STARVED_SPEED
+        tasks.append(asyncio.create_task(interrupt_messages(client.world, model.workers[name])))
     summary = await run_traffic(client, arguments, datasets)
+    for task in tasks:
+        task.cancel()
     return f"{summary}; the slow worker sent {model.sent_bytes_by_worker[name] / 1e6:.0f} MB"
 
 
@@ -115,6 +136,7 @@ CASES = {
     "double-rate": lambda *arguments: run_traffic(*arguments, rate_factor=2.0),
     "endless-neighbor": lambda *arguments: run_traffic(*arguments, neighbors=[ENDLESS_NEIGHBOR]),
     "slow-holder": run_with_slow_holder,
+    "starved-holder": lambda *arguments: run_with_slow_holder(*arguments, is_starved=True),
     "shares": measure_shares,
 }
 

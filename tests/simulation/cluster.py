@@ -97,6 +97,7 @@ class Cluster:
             file_service=self._build_file_service(host, network),
             create_executors=functools.partial(SimulatedExecutors, self._world, host, network, self._checker),
             column_cache_bytes=10 << 30,
+            measure_cpu_slowdown=lambda: host.cpu_slowdown,
         )
 
 

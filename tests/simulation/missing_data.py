@@ -1,5 +1,6 @@
 """The checks of P4 on missing ranges: they complete the coverage, and only unavailable data is missing."""
 
+from livehist.control.parent import STARVED_GRACE_SECONDS
 from livehist.master.failed_chunks import MAX_CRASH_COUNT
 from livehist.model.files import is_url
 from livehist.model.queries import Status
@@ -105,4 +106,5 @@ def was_detached(world, host, since):
     if host.role == "worker" and max(item.disturbed_until for item in path[:2]) > 0:
         path += world.list_hosts("submaster")  # It may have moved to another site.
     is_lost = host.is_destroyed or all(item.is_destroyed for item in world.list_hosts("submaster"))
-    return is_lost or any(since < item.disturbed_until + REATTACH_SECONDS for item in path)
+    seconds = REATTACH_SECONDS + STARVED_GRACE_SECONDS * (host.cpu_slowdown > 1)
+    return is_lost or any(since < item.disturbed_until + seconds for item in path)

@@ -56,6 +56,7 @@ ROUND_LIMITS = {
     "livehist.master.epochs.MAX_SHORT_JOB_CHUNKS": 4,
 }
 FIVE_MASTER_SEEDS = range(11_000_000, 12_000_000)
+STARVED_SEEDS = range(12_000_000, 13_000_000)  # In these, about a third of the workers are starved.
 # In these seeds, every query writes a skim.
 DERIVED_SEEDS = range(2_000_000, 3_000_000)
 DERIVED_STEPS = ("derived file synced", "parts combined")
@@ -170,6 +171,8 @@ class Scenario:
         if seed % INLINE_SEED_PERIOD == 2:  # Concurrent blobs share a call.
             self.limits["livehist.storage.blobs.replica.MAX_SMALL_CALLS"] = 1
         self.fault_rates["merge process crash"] = random.choice([0.03, 0.2]) * (random.random() < enabled_fraction)
+        for host in self.hosts if seed in STARVED_SEEDS else ():
+            host.cpu_slowdown = random.choice([1.0, 1.0, 20.0]) if host.role == "worker" else 1.0
 
     def _assign_memory(self):
         for query in self.queries.values():

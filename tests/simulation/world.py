@@ -25,6 +25,7 @@ class Host:
     store: object = None  # Of derived files.
     derived_node: object = None
     is_destroyed: bool = False
+    cpu_slowdown: float = 1.0  # That which a worker reports.
     disturbed_until: float = -math.inf
 
     def __repr__(self):

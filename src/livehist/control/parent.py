@@ -25,6 +25,7 @@ from livehist.model.queries import Job
 
 LEASE_SECONDS = 2.5  # A child starts no chunk later than this after sending its last acknowledged report.
 SILENCE_TIMEOUT_SECONDS = 3.0  # Longer than the lease, so that requeued chunks are no longer started by their holder.
+STARVED_GRACE_SECONDS = 17.0  # Added to the timeouts between a starved worker and its sub-master.
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5.0  # Of a directive, beside the time for its bytes.
 DRAIN_TIMEOUT_SECONDS = 10.0  # A worker offers no slots for up to this long before it returns to its own site.
 MAX_REPORT_AGE_SECONDS = 1.0  # A child that has missed a heartbeat gets no chunks.
@@ -54,7 +55,7 @@ class Child:
     directive in `reconcile_sequences`, even if its report is unchanged. `ended_job_ids` have ended since its last
     directive. Its report may not list them yet, but a renewed lease must not start their chunks.
     It has owed an acknowledgement of directive `awaited_sequence`, or of a later one, since `awaited_since`.
-    `round_trip_seconds` is the usual length of that wait.
+    `round_trip_seconds` is the usual length of that wait. See `Slowdowns` for `is_starved`.
     """
 
     name: str
@@ -75,13 +76,18 @@ class Child:
     priorities_due_at: float = -math.inf
     source_addresses: dict[str, None] = field(default_factory=dict)  # For its next directive.
     budget: DirectiveBudget = field(default_factory=DirectiveBudget)
+    is_starved: bool = False
 
     @property
     def slot_count(self) -> int:
         return self.capacity.slot_count
 
     def is_lost(self, now: float) -> bool:
-        """Return whether its reports or its directives have stopped arriving."""
+        """Return whether its reports or its directives have stopped arriving.
+
+        The removal of a starved worker that holds no chunks would free none, and only interrupt the reads of its files.
+        """
+        now -= STARVED_GRACE_SECONDS if self.is_starved and not self.job_ids else 0.0
         timeout = ACKNOWLEDGEMENT_TIMEOUT_SECONDS + self.budget.max_transfer_seconds
         return now - self.last_received_at > SILENCE_TIMEOUT_SECONDS or now - self.awaited_since > timeout
 
@@ -186,6 +192,7 @@ class Parent(ABC, Generic[J]):
             child.ended_job_ids.clear()
             directive.source_addresses, child.source_addresses = list(child.source_addresses), {}
             directive.report_interval = max(MIN_REPORT_INTERVAL_SECONDS, len(self.children) / MAX_REPORTS_PER_SECOND)
+            directive.is_starved = child.is_starved
             commands.append(Send(child.report.address, directive))
         if commands:
             self._sequence += 1

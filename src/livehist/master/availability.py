@@ -97,6 +97,7 @@ class Availability:
             self._topology_version = None
 
     def set_slow_roots(self, site: str, roots: list[str]) -> None:
+        """`site` is empty for the roots that are slow in every job."""
         if roots != self._slow_roots_by_site.get(site, []):
             self._slow_roots_by_site[site] = roots
             self._topology_version = None

@@ -343,6 +343,8 @@ class MasterMachine(Parent[ClusterJob]):
         """Bring the job's availability up to date, and return whether it may be scheduled."""
         if job.is_ending or not job.has_plan or self._sites_without_report:
             return False
+        starved_roots = (root for site in self.children.values() for root in site.report.starved_roots)
+        job.availability.set_slow_roots("", [root for root in starved_roots if root in job.plan.chunks_by_replica])
         job.availability.record_progress(job.unfinished_count, job.ledger.owned, now)
         job.availability.update_readable_chunks(self._topology, job.ledger.owned, now)
         return True

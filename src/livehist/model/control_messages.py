@@ -53,6 +53,7 @@ class Report(Message):
     ignored_workers: dict[str, str] = {}
     slowdowns: dict[str, float] = {}  # Of a sub-master's slow workers. See `Slowdowns`.
     congested_roots: list[str] = []  # See `CongestedRoots`.
+    starved_roots: list[str] = []  # Those that only a starved worker serves.
 
 
 class Directive(Message):
@@ -80,6 +81,7 @@ class Directive(Message):
     cluster_id: str = ""  # These two come from the leader. See `TermLog`.
     term_token: str = ""
     source_addresses: list[str] = []  # File services that the worker is a partner of, and should stay connected to.
+    is_starved: bool = False  # Late directives are then more likely the worker's fault than the sub-master's.
 
 
 class Probe(Message):

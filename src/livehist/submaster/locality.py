@@ -3,7 +3,7 @@
 import functools
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,9 +16,17 @@ from livehist.model.files import is_url
 from livehist.model.job_directives import Assignment
 from livehist.model.members import Member, select_servers
 from livehist.scheduling import constants
+from livehist.scheduling.candidate import Candidate
 from livehist.scheduling.chunk_table import hash_pairs
 from livehist.scheduling.congestion import unite_roots
 from livehist.submaster.site_job import SiteJob
+
+
+def _count_supplied_readers(job: SiteJob, slowdown: float) -> int:
+    """Return how many readers a worker with `slowdown` can keep busy, and at least `PARTNER_COUNT`."""
+    estimate = job.estimator.estimate
+    serving_rate = max(slowdown * estimate.transfer_seconds_per_weight, 1e-12)
+    return max(constants.PARTNER_COUNT, int(estimate.seconds_per_weight / serving_rate))
 
 
 class Locality:
@@ -26,6 +34,7 @@ class Locality:
 
     def __init__(self, submaster: Member) -> None:
         self.workers_by_root: dict[str, dict[str, Child]] = {}
+        self.slowdown_by_starved_root: dict[str, float] = {}  # Of the roots that only a starved worker serves.
         self._submaster = submaster
         self._worker_keys: dict[str, int] = {}  # By name, for rendezvous hashing.
         self._key_array: NDArray[np.uint32] | None = None  # The values of `_worker_keys`, and their names.
@@ -83,9 +92,22 @@ class Locality:
             chunks = job.chunks_by_root.get(root) or job.remote_chunks_by_root[root] & job.cross_site
             if chunks.intersect(unfinished):
                 partner_count = max(constants.PARTNER_COUNT, round(2 * chunk_count * workers_per_chunk))
+                if slowdown := self.slowdown_by_starved_root.get(root):
+                    partner_count = min(partner_count, _count_supplied_readers(job, slowdown))
                 for name in self._list_partners(root, min(partner_count, constants.PARTNER_COUNT * chunk_count)):
                     chunks_by_worker[name] |= chunks
         return chunks_by_worker
+
+    def exclude_other_readers(self, job: SiteJob, candidates: Sequence[Candidate]) -> None:
+        """Leave the chunks of starved roots to their partners, except those that no partner can take.
+
+        Each further reader costs the starved worker connections, and another transfer of the same bytes.
+        """
+        if starved := unite_roots(job.chunks_by_root, self.slowdown_by_starved_root):
+            partner_chunks = ((starved & item.nearby) - item.excluded for item in candidates if item.is_responsive)
+            restricted = BitMap().union(BitMap(), *partner_chunks)
+            for candidate in candidates:
+                candidate.excluded = candidate.excluded | (restricted - candidate.nearby - candidate.local)
 
     def compute_readable_chunks(self, job: SiteJob) -> BitMap:
         return (

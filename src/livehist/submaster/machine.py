@@ -333,6 +333,7 @@ class SubmasterMachine:
         report.read_seconds_per_byte = self.packetizer.read_seconds_per_byte
         report.slowdowns = self.packetizer.slowdowns.by_worker.copy()
         report.congested_roots = self.packetizer.congestion.list_roots()
+        report.starved_roots = list(self.packetizer.locality.slowdown_by_starved_root)
         return report
 
     def list_servers_by_root(self) -> dict[str, list[str]]:

@@ -196,6 +196,7 @@ class OutputCollector(Parent[SiteJob]):
     def _is_reachable(self, name: str, now: float) -> bool:
         worker = self.children[name]
         is_excluded = not worker.member.accepts_connections or self._peer_groups.is_excluded(name, now)
+        is_excluded |= worker.is_starved
         return bool(worker.slot_count) and worker.is_responsive(now) and not is_excluded  # Otherwise it is leaving.
 
     def _request_delivery(self, flush: SiteFlush, name: str) -> None:

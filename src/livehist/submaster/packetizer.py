@@ -1,6 +1,7 @@
 """The part of a sub-master that assigns packets to its workers."""
 
 import itertools
+import logging
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -32,6 +33,8 @@ from livehist.submaster.step_locations import StepLocations
 MAX_IDLE_SLOTS_PER_CHUNK = 31
 MIN_SPARE_WORKER_COUNT = 4
 MAX_IDLE_FRACTION = 0.01  # Of the slots of a site that counts as full.
+
+logger = logging.getLogger(__name__)
 
 
 class Packetizer(OutputCollector):
@@ -115,7 +118,7 @@ class Packetizer(OutputCollector):
 
     def tick(self, now: float) -> None:
         self._remove_silent_children(now)
-        self.slowdowns.update_values({name: item.report.cpu_slowdown for name, item in self.children.items()}, now)
+        self._update_slowdowns(now)
         self.congestion.expire_roots(now)
         self.read_seconds_per_byte = combine_read_times(
             item.report.read_seconds_per_byte for item in self.children.values()
@@ -133,7 +136,18 @@ class Packetizer(OutputCollector):
         self._advance_flushes(now)
         return self.take_directives(self.lease_deadline - now, now)
 
+    def _update_slowdowns(self, now: float) -> None:
+        self.slowdowns.update_values({name: item.report.cpu_slowdown for name, item in self.children.items()}, now)
+        self.locality.slowdown_by_starved_root = slowdown_by_root = {}
+        for name, worker in self.children.items():
+            worker.is_starved = self.slowdowns.is_starved(name, now)
+            if worker.is_starved:
+                roots = self.locality.list_exclusive_roots(worker)
+                slowdown_by_root.update(dict.fromkeys(roots, worker.report.cpu_slowdown))
+        self.congestion.add_roots(slowdown_by_root, now)
+
     def _serve_child(self, child: Child, job_events: list[JobEvents], now: float) -> None:
+        child.is_starved = self.slowdowns.is_starved(child.name, now)  # It may just have attached again.
         for events in job_events:
             with self.isolate_errors(events.job_id):
                 self._apply_events(self.jobs[events.job_id], child, events, now)
@@ -232,6 +246,7 @@ class Packetizer(OutputCollector):
             self._planner.request_plan(job, child.last_received_at)
 
     def _remove_child(self, child: Child) -> None:
+        logger.info("removing worker %s, whose cpu_slowdown was %.1f", child.name, child.report.cpu_slowdown)
         for job in map(self.jobs.__getitem__, child.job_ids):
             if child.is_lost(self._ticked_at) and (claimed := job.ledger.holders[child.name].claimed):
                 job.reserved, job.reserved_until = (
@@ -341,6 +356,7 @@ class Packetizer(OutputCollector):
         for candidate in candidates if exclusions else ():
             candidate.excluded = exclusions[candidate.name]
             candidate.local -= candidate.excluded
+        self.locality.exclude_other_readers(job, candidates)
         return candidates
 
     def _list_involved_workers(self, job: SiteJob, unfinished: BitMap, partners: Iterable[str]) -> list[str]:
@@ -359,11 +375,15 @@ class Packetizer(OutputCollector):
 
     def _should_only_serve(self, job: SiteJob, candidate: Candidate) -> bool:
         """Return whether a slow worker would spend less time on serving its chunks than on processing them."""
-        if not self.slowdowns.is_slow(candidate.name) or job.chunk_failures.chunks:  # It may be the only reader.
+        if not self.slowdowns.is_slow(candidate.name):
+            return False
+        is_starved = self.children[candidate.name].is_starved
+        failed = job.chunk_failures.relayed if is_starved else job.chunk_failures.chunks
+        if failed:  # It may be the only reader.
             return False
         weight, estimate = job.table.sum_weights(candidate.local & job.ledger.owned), job.estimator.estimate
         excess_seconds = weight * (estimate.transfer_seconds_per_weight - estimate.seconds_per_weight)
-        is_starved = self.slowdowns.by_worker[candidate.name] > constants.STARVED_SLOWDOWN
+        is_starved |= self.slowdowns.by_worker[candidate.name] > constants.STARVED_SLOWDOWN
         return job.fits_column_cache or (is_starved and excess_seconds < constants.WORKER_MOVE_SECONDS)
 
     def _classify_root(self, job: SiteJob, root: str, is_slow: bool, now: float) -> None:

@@ -1,5 +1,6 @@
 """The worker's state machine. It performs no I/O: inputs are method calls, outputs come from `take_commands`."""
 
+import logging
 import math
 
 from msgspec.structs import replace
@@ -8,7 +9,7 @@ from pyroaring import BitMap
 from livehist.control.commands import Send
 from livehist.control.flushing import SMALL_PARTIAL_BYTES
 from livehist.control.job_errors import build_job_failure, isolate_job_errors
-from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS
+from livehist.control.parent import DRAIN_TIMEOUT_SECONDS, SILENCE_TIMEOUT_SECONDS, STARVED_GRACE_SECONDS
 from livehist.control.uplink import Uplink
 from livehist.model.control_messages import Directive, Probe, Report
 from livehist.model.job_directives import JobDirective
@@ -33,6 +34,8 @@ NEXT_ATTACH_TIMEOUT_SECONDS = 1.5
 
 Command = Send | SlotCommand | FetchPartial | OutputCommand
 
+logger = logging.getLogger(__name__)
+
 
 class WorkerMachine:
     """`submaster_addresses` begins with the sub-master of the worker's own site."""
@@ -46,6 +49,8 @@ class WorkerMachine:
         self._submaster_addresses = submaster_addresses.copy()
         self._submaster_index = 0
         self._attach_deadline: float | None = None
+        # A starved worker that changed sites would get new readers with empty caches, and be starved there too.
+        self._grace_seconds = 0.0
         self._drain_deadline = math.inf  # Finite while the worker prepares to return to its own sub-master.
         self._search: SubmasterSearch | None = None  # While directives bring no lease.
         self._queues: dict[str, ChunkQueue] = {}  # By job ID.
@@ -61,12 +66,14 @@ class WorkerMachine:
     def receive_directive(self, directive: Directive, now: float) -> None:
         if not self.uplink.accept_directive(directive, now):
             return
-        self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS
-        if now < self.uplink.lease_deadline:
+        if not directive.needs_capacity:
+            self._grace_seconds = STARVED_GRACE_SECONDS * directive.is_starved
+        self._attach_deadline = now + SILENCE_TIMEOUT_SECONDS + self._grace_seconds
+        if now < self.uplink.lease_deadline + self._grace_seconds:
             self._search = None
         elif self._search is None:
-            indexes = range(1, len(self._submaster_addresses))
-            self._search = SubmasterSearch([index for index in indexes if index != self._submaster_index], now)
+            indexes = [index for index in range(1, len(self._submaster_addresses)) if index != self._submaster_index]
+            self._search = SubmasterSearch(indexes, now - self._grace_seconds)
         self._report_interval = directive.report_interval
         self._is_report_due |= self.uplink.needs_snapshot
         for job_id in directive.ended_job_ids:
@@ -269,8 +276,9 @@ class WorkerMachine:
         self._commands.append(Send(self._submaster_addresses[index], Probe(self._member.address, index)))
 
     def _attach(self, submaster_index: int, now: float) -> None:
+        logger.info("reporting to the sub-master at %s", self._submaster_addresses[submaster_index])
         self._submaster_index, self._search = submaster_index, None
-        self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS
+        self._attach_deadline = now + NEXT_ATTACH_TIMEOUT_SECONDS + self._grace_seconds / 4
         self._drain_deadline = math.inf
         self._publish_member()
 
