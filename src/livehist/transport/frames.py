@@ -10,7 +10,7 @@ from livehist import errors
 from livehist.errors import InvalidRequestError, LivehistError, ProtocolError
 from livehist.transport.pool_workers import WorkerIdentity
 
-PROTOCOL_VERSION = 11
+PROTOCOL_VERSION = 12
 MAGIC = b"LH"
 PREFIX = struct.Struct("<2sHI")
 

@@ -54,8 +54,8 @@ def generate_mutations(samples, count):
         yield data
 
 
-def test_version_11_encoding_is_stable():
-    assert frames.encode_frame(Hello("t", None)) == b"LH\x0b\x00\x07\x00\x00\x00\x95\x00\xa1t\xc0\xc0\xc2"
+def test_version_12_encoding_is_stable():
+    assert frames.encode_frame(Hello("t", None)) == b"LH\x0c\x00\x07\x00\x00\x00\x95\x00\xa1t\xc0\xc0\xc2"
     assert [frames.decode_body(frames.encode_frame(frame)[frames.PREFIX.size :]) for frame in FRAMES] == FRAMES
 
 
