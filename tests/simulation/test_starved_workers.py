@@ -10,6 +10,7 @@ from livehist.control.parent import SILENCE_TIMEOUT_SECONDS, STARVED_GRACE_SECON
 from livehist.model.queries import Status
 from livehist.scheduling.constants import PARTNER_COUNT
 from livehist.scheduling.slowdowns import MIN_STARVED_SECONDS
+from livehist.submaster.rounds import build_trees
 from tests.simulation.cluster import get_parent
 from tests.simulation.runner import run_seed
 from tests.simulation.scenario import STARVED_SEEDS
@@ -48,18 +49,15 @@ def test_only_partners_read_from_a_starved_holder_and_only_unreplicated_files(se
     assert 0 < model.sent_bytes_by_worker[HOLDER] <= 2 * unreplicated_count * WORKLOAD.bytes_per_chunk
 
 
-def test_starved_worker_sums_no_shard():
-    model, round_workers = build_starved_model(0), set()
+def test_starved_worker_sums_no_shard(monkeypatch):
+    def record_trees(groups, *arguments):
+        round_workers.update(*groups)
+        return build_trees(groups, *arguments)
 
-    async def record_rounds(world, _):
-        def record_round(step, host):
-            if step == "round started":
-                round_workers.update(*(item.workers for item in get_parent(host)._rounds))
-
-        world.step_listeners.append(record_round)
-
+    model, round_workers = build_starved_model(0, speed=0.1), set()
+    monkeypatch.setattr("livehist.submaster.rounds.build_trees", record_trees)
     analysis = ANALYSIS._replace(result_bytes=22_000_000)
-    run_scenario(model, {"events": model.files}, lambda client: client.run_query(analysis, "events"), record_rounds)
+    run_scenario(model, {"events": model.files}, lambda client: client.run_query(analysis, "events"))
     assert "s0w1" in round_workers and HOLDER not in round_workers
 
 
