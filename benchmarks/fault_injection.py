@@ -32,6 +32,19 @@ def _send_signal(pids, signal_number):
 
 
 @contextlib.contextmanager
+def _run_in_thread(function):
+    """Call `function(is_ended)` in a thread. On exit, set the event `is_ended` and join the thread."""
+    is_ended = threading.Event()
+    thread = threading.Thread(target=function, args=[is_ended])
+    thread.start()
+    try:
+        yield
+    finally:
+        is_ended.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def pause_processes(pids):
     _send_signal(pids, signal.SIGSTOP)
     try:
@@ -44,7 +57,7 @@ def pause_processes(pids):
 def throttle_executors(workers):
     """Let the executors of `workers` run for one time slice in every `SLOWDOWN_FACTOR`."""
 
-    def apply_duty_cycle():
+    def apply_duty_cycle(is_ended):
         slice_seconds = CPU_SLICE_SECONDS
         while not is_ended.is_set():
             with pause_processes(_list_children(template_pids)):
@@ -57,14 +70,8 @@ def throttle_executors(workers):
     template_pids = [pid for pid in children if "livehist.executor" in psutil.Process(pid).cmdline()]
     if len(template_pids) != len(workers):
         raise RuntimeError(f"found {len(template_pids)} executor templates, expected {len(workers)}")
-    is_ended = threading.Event()
-    thread = threading.Thread(target=apply_duty_cycle)
-    thread.start()
-    try:
+    with _run_in_thread(apply_duty_cycle):
         yield
-    finally:
-        is_ended.set()
-        thread.join()
 
 
 @contextlib.contextmanager
@@ -83,7 +90,7 @@ def throttle_machine(pid, speed):
                     running += list_running_descendants([child])
         return running
 
-    def apply_duty_cycle():
+    def apply_duty_cycle(is_ended):
         while not is_ended.wait(CPU_SLICE_SECONDS):
             resume_at = time.monotonic() + CPU_SLICE_SECONDS * (1 / speed - 1)
             with pause_processes([pid]), pause_processes(list_running_descendants([pid])):
@@ -93,14 +100,8 @@ def throttle_machine(pid, speed):
         with contextlib.suppress(OSError, psutil.Error):
             for thread in process.threads():
                 os.sched_setaffinity(thread.id, [max(os.sched_getaffinity(0))])
-    is_ended = threading.Event()
-    thread = threading.Thread(target=apply_duty_cycle)
-    thread.start()
-    try:
+    with _run_in_thread(apply_duty_cycle):
         yield
-    finally:
-        is_ended.set()
-        thread.join()
 
 
 @contextlib.contextmanager

@@ -19,6 +19,7 @@ from benchmarks.engines.launcher import TUNING_VARIABLES
 from benchmarks.outside_analyses import edit_analysis, generate_files
 from benchmarks.outside_processors import load_agc
 from benchmarks.timing import format_times, run_query, time_call
+from livehist.testing.nanoaod import write_nanoaod
 
 VARIATION_NAMES = [name for name, *_ in JET_VARIATIONS + BTAG_VARIATIONS]
 BRANCH_FILTER = (
@@ -71,7 +72,7 @@ def main():
     parser.add_argument("--run-count", type=int, default=3, help="after the first run")
     arguments = parser.parse_args()
     directory, core_count, times = arguments.directory.resolve(), arguments.core_count, defaultdict(list)
-    paths = generate_files(directory, arguments.compression, arguments.file_count, 100_000, core_count)
+    paths = generate_files(write_nanoaod, directory, arguments.compression, arguments.file_count, 100_000, core_count)
 
     def record_time(name, seconds, result):
         times[name].append(seconds)
@@ -81,7 +82,7 @@ def main():
     with ExitStack() as stack:
         run_rdataframe = build_rdataframe(stack, arguments.root_directory.resolve())
         outside = load_agc(arguments.checkout.resolve(), use_inference=False)
-        correction, weight = outside.process.__self__.cset["event_systematics"], compute_weight(outside.metadata)
+        correction, weight = outside.processor.cset["event_systematics"], compute_weight(outside.metadata)
         fileset = {"sample": {"files": paths, "metadata": outside.metadata}}
         run_coffea = start_coffea(stack, core_count, chunksize=100_000)
         cluster = livehist.LocalCluster(sites={"site": directory}, workers_per_site=core_count, slots_per_worker=1)
@@ -93,7 +94,8 @@ def main():
             _, outputs = record_time("loop, compiled", *time_call(run_query, client, analysis, "sample"))
             assert outputs == edited_outputs
             counts, options = extract_bins(outputs) / weight, {"filter_name": BRANCH_FILTER}
-            timing = time_call(run_coffea, fileset, edit_analysis(outside.process), iteritems_options=options)
+            function = edit_analysis(outside.processor, outside.draws_numbers)
+            timing = time_call(run_coffea, fileset, function, iteritems_options=options)
             # coffea computes in float32, so a few events cross a cut or a bin edge.
             fraction = check_counts(counts, extract_bins(record_time("coffea", *timing)["hist_dict"]) / weight, 1e-3)
             for task_count in (1, 10):
