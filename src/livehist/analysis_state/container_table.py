@@ -54,9 +54,8 @@ class ContainerTable:
         self._offsets = np.append(0, lengths.cumsum()), np.append(0, value_counts.cumsum()) + lengths.sum()
         self._is_extracted = np.zeros(len(rows), bool)
         row_ids = get_ids(rows)
-        keys = row_ids.tolist() if owner_ids else ()
-        pairs = [(owner_ids[key], index) for index, key in enumerate(keys) if key in owner_ids]
-        owner_addresses, owner_indexes = np.array(pairs, np.int64).reshape(-1, 2).T
+        owner_indexes = np.flatnonzero(np.isin(row_ids, np.fromiter(owner_ids, np.intp)))
+        owner_addresses = np.array([owner_ids[key] for key in row_ids[owner_indexes].tolist()], np.int64)
         addresses = np.concatenate([row_ids, owner_addresses])
         order = np.argsort(addresses, kind="stable")
         self._addresses, self._indexes = addresses[order], np.append(np.arange(len(rows)), owner_indexes)[order]

@@ -83,6 +83,7 @@ class FunctionCaches:
         self._client_results: dict[Any, dict[Call, ClientResult]] = {}
         self._unverified_calls: dict[Any, set[Call]] = {}  # An import made them without an input of the client.
         self._ordinals: dict[int, int] = {}
+        self._changed_records: dict[StateSnapshot, list[Record]] = {}  # By the last call.
         self._inserted_entry: tuple[Any, Any] | None = None  # A function, and the result of its next miss.
         _ObservingFactory.caches = self
 
@@ -131,7 +132,7 @@ class FunctionCaches:
         results.chunk_miss_count = 0
         if not results.is_reusable or results.has_many_misses:
             return False
-        results.snapshot.restore_state(results.snapshot.list_changed_records())
+        results.snapshot.restore_state(self._list_changed_records(results.snapshot))
         has_evicted = results.result_count + len(results.initial_entries) > (function.cache_info().maxsize or math.inf)
         return results.snapshot.problem is None and results.result_count <= MAX_SAVED_RESULT_COUNT and not has_evicted
 
@@ -157,8 +158,20 @@ class FunctionCaches:
         values: list[Any] = []
         for function, results in list(self._results_by_function.items()):
             snapshot = results.snapshot
-            values += list_cache_entries(function) if snapshot.problem else snapshot.read_changes().values()
+            if snapshot.problem:
+                values += list_cache_entries(function)
+            else:
+                values += [record.read_contents() for record in self._list_changed_records(snapshot)]
         return values
+
+    def start_call(self) -> None:
+        self._changed_records.clear()
+
+    def _list_changed_records(self, snapshot: StateSnapshot) -> list[Record]:
+        """The last call must have ended."""
+        if snapshot not in self._changed_records:
+            self._changed_records[snapshot] = snapshot.list_changed_records()
+        return self._changed_records[snapshot]
 
     def _find_results(self, function: Any) -> _SavedResults | None:
         """Return None unless `function` is part of the analysis's state."""

@@ -26,10 +26,12 @@ from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bytecode import iter_code_objects
 from livehist.shipping.numba_objects import is_typed_container
 from livehist.shipping.random_state import mix_seed
+from livehist.system.garbage_collection import pause_garbage_collection
 
 # A call of one of these may modify the objects that it holds without counting a reference to them.
 _BORROWING_TYPES = (BuiltinMethodType, MethodWrapperType, functools.partial)
 _INTERPRETER_GLOBALS = ("__builtins__", "__loader__", "__path__", "__spec__", "__warningregistry__")
+_MIN_FULL_COLLECTION_ROW_COUNT = 100_000
 
 
 class StateOrigin(enum.Enum):
@@ -96,9 +98,11 @@ class StateSnapshot:
         self.origins[records.DictRecord(namespace)] = origin
         return [value for name, value in namespace.items() if name not in _INTERPRETER_GLOBALS]
 
+    @pause_garbage_collection()
     def add_values(self, values: Iterable[Any], origin: StateOrigin) -> None:
         if rows := self._add_reachable_objects(values, origin):
-            gc.collect(1)  # A later collection of young objects would write to every row.
+            # A later collection would write to every row. So many new objects would soon trigger a full one.
+            gc.collect(2 if len(rows) >= _MIN_FULL_COLLECTION_ROW_COUNT else 1)
             self._tables[ContainerTable(rows, self._owner_ids)] = origin
 
     def _add_reachable_objects(self, values: Iterable[Any], origin: StateOrigin) -> list[Any]:

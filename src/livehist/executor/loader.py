@@ -199,6 +199,7 @@ class AnalysisLoader:
 
     def _start_streams(self) -> None:
         self._changed_records = None
+        self.function_caches.start_call()
         self._working_directory.enter_directory()
         seed_global_generators(self._seed)
         self.snapshot.seed_generators(int.from_bytes(self._seed))
