@@ -103,10 +103,17 @@ class WarmUpTemplate(Struct, frozen=True, tag=True):
     """Do the work that only makes later executors start sooner, which takes about a second."""
 
 
-class ForkExecutor(Struct, frozen=True, tag=True):
-    """Sent with the executor's file descriptors."""
+class ExpectedCode(Struct, frozen=True):
+    """A spare exits at its assignment if the mounts for `user` do not suit it, or if their paths have changed."""
 
-    is_spare: bool
+    user: str
+    code_root: str  # The hidden directory that contains all code directories.
+
+
+class ForkExecutor(Struct, frozen=True, tag=True):
+    """Sent with the executor's file descriptors. A spare has the `expected_code` for which it prepares its mounts."""
+
+    expected_code: ExpectedCode | None
 
 
 class ReapExecutor(Struct, frozen=True, tag=True):

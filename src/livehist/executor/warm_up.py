@@ -69,7 +69,8 @@ def warm_up_libraries() -> None:
 
 def prefault_memory(sample: SampleRun, wait_for_assignment: Callable[[float], bool], has_heap: bool) -> None:
     """In a spare, copy the template's pages that every analysis writes to. On a quiet node, it `has_heap` too."""
-    sample.run_scan()
+    if not wait_for_assignment(0):
+        sample.run_scan()
     if has_heap and not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
         blocks: list[object] = []
         while len(blocks) * HUGE_PAGE_BYTES < _SPARE_HEAP_BYTES and not wait_for_assignment(0):

@@ -3,6 +3,7 @@
 import glob
 import os
 import stat
+import struct
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ from livehist.system.mount_table import read_mount_options
 
 _CLONE_NEWNS, _CLONE_NEWIPC, _CLONE_NEWUSER = 0x20000, 0x8000000, 0x10000000
 _MS_RDONLY, _MS_REMOUNT, _MS_BIND, _MS_REC, _MS_SLAVE = 1, 32, 1 << 12, 1 << 14, 1 << 19
+_MOUNT_SETATTR, _AT_FDCWD, _AT_RECURSIVE = 442, -100, 0x8000
 _LOCKED_FLAG_BY_OPTION = {"nosuid": 2, "nodev": 4, "noexec": 8}  # A user namespace may not clear these.
 _DEVICE_PATTERNS = ("full", "null", "nvidia*", "random", "urandom", "zero")
 _TARGET_BY_DEVICE_LINK = {"fd": "/proc/self/fd", "stdin": "fd/0", "stdout": "fd/1", "stderr": "fd/2"}
@@ -26,7 +28,11 @@ def _mount(source: str, target: Path, flags: int, file_system: str = "none", opt
     call_libc("mount", os.fsencode(source), bytes(target), file_system.encode(), flags, options)
 
 
-def _enter_namespaces() -> None:
+def get_user_namespace() -> str:
+    return os.readlink("/proc/self/ns/user")
+
+
+def enter_namespaces() -> None:
     user_id, group_id = os.geteuid(), os.getegid()
     try:
         call_libc("unshare", _CLONE_NEWNS | _CLONE_NEWIPC)
@@ -38,7 +44,7 @@ def _enter_namespaces() -> None:
     _mount("none", Path("/"), _MS_REC | _MS_SLAVE)
 
 
-def _bind_descriptor(descriptor: int, target: Path) -> None:
+def bind_descriptor(descriptor: int, target: Path) -> None:
     source = f"/proc/self/fd/{descriptor}"
     if not target.exists():
         target.parent.mkdir(parents=True, exist_ok=True)
@@ -47,7 +53,24 @@ def _bind_descriptor(descriptor: int, target: Path) -> None:
     os.close(descriptor)
 
 
+def _set_read_only(path: Path, is_read_only: bool, flags: int = 0) -> None:
+    attributes = struct.pack("=4Q", is_read_only, not is_read_only, 0, 0)  # The bit of MOUNT_ATTR_RDONLY is 1.
+    call_libc("syscall", _MOUNT_SETATTR, _AT_FDCWD, bytes(path), flags, attributes, len(attributes))
+
+
 def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
+    writable_paths = [path for path in excluded_paths if path.exists() and not os.statvfs(path).f_flag & os.ST_RDONLY]
+    try:
+        _set_read_only(Path("/"), True, _AT_RECURSIVE)
+    except OSError:  # Linux 5.12 added this call.
+        _remount_read_only(excluded_paths)
+        return
+    for path in writable_paths:
+        with suppress(OSError):  # It is no mount point in this namespace.
+            _set_read_only(path, False)
+
+
+def _remount_read_only(excluded_paths: set[Path]) -> None:
     for path, options in read_mount_options().items():
         if path not in excluded_paths:
             locked_flags = sum(_LOCKED_FLAG_BY_OPTION.get(option, 0) for option in options.split(","))
@@ -65,7 +88,7 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
     """
     upper, work, shared_memory = (SHARED_MEMORY_DIRECTORY / name for name in ("upper", "work", "shm"))
     for path in list(SHARED_MEMORY_DIRECTORY.iterdir()):  # Paths that `rules` expose there must stay visible.
-        _bind_descriptor(os.open(path, os.O_PATH), shared_memory / path.name)
+        bind_descriptor(os.open(path, os.O_PATH), shared_memory / path.name)
     for path in (upper, work, shared_memory, _HOST_TEMPORARY_DIRECTORY):
         path.mkdir(parents=True, exist_ok=True)
 
@@ -97,12 +120,8 @@ def _get_host_path(path: Path) -> Path:
     return _HOST_TEMPORARY_DIRECTORY / path.relative_to(_TEMPORARY_DIRECTORY) if is_temporary else path
 
 
-def apply_mount_rules(rules: Rules) -> dict[Access, list[Path]]:
-    """Enforce `rules`, with a private /tmp and a /dev that has only `DEVICES` and private shared memory.
-
-    Return the real paths of the rules in the new namespace. They omit the hidden directories, which are empty now.
-    """
-    _enter_namespaces()
+def mount_ruled_paths(rules: Rules) -> None:
+    """After `enter_namespaces`, hide and expose the paths of `rules`, and give /dev only `DEVICES` and shared memory."""
     access_by_path = {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
     descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
@@ -110,7 +129,7 @@ def apply_mount_rules(rules: Rules) -> dict[Access, list[Path]]:
         if path == SHARED_MEMORY_DIRECTORY:
             path.mkdir()
         if access is not Access.HIDDEN:
-            _bind_descriptor(descriptors[path], path)
+            bind_descriptor(descriptors[path], path)
         elif path.is_dir():
             _mount("tmpfs", path, 0, "tmpfs", b"size=100%")  # The memory limit applies, not the default of 50%.
         elif path.exists():
@@ -124,6 +143,13 @@ def apply_mount_rules(rules: Rules) -> dict[Access, list[Path]]:
             link.symlink_to(real_path)
     if os.path.exists("/proc/keys"):
         _mount(os.devnull, Path("/proc/keys"), _MS_BIND)
+
+
+def complete_mounts(rules: Rules) -> dict[Access, list[Path]]:
+    """After `mount_ruled_paths`, add a private /tmp, and deny all writes that `rules` do not allow.
+
+    Return the real paths of the rules in the new namespace. They omit the hidden directories, which are empty now.
+    """
     paths = {access: rules.list_paths(access) for access in Access}
     paths[Access.HIDDEN] = [path for path in paths[Access.HIDDEN] if not path.is_dir()]
     if _TEMPORARY_DIRECTORY not in rules.access_by_path:

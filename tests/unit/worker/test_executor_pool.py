@@ -243,9 +243,31 @@ def test_busy_pool_replaces_its_spares_and_forks_those_of_the_last_library_templ
 
     node.compute_outputs(analysis, user="first")
     monkeypatch.setattr(node.pool, "_slot_count", 0)  # No number of runs counts as idle.
-    (spare_pid,) = wait_for_spare_pids(node, ["pandas"])
+    spare_pids = wait_for_spare_pids(node, ["pandas"])
     monkeypatch.undo()
-    assert node.compute_outputs(analysis, user="second") == {spare_pid, "pandas"}
+    assert node.compute_outputs(analysis, user="second") in [{pid, "pandas"} for pid in spare_pids]
+
+
+def test_spare_executor_has_no_directory_descriptor_once_it_is_assigned(node):
+    def analysis(events):
+        paths = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
+        return {os.getpid(), *(os.readlink(path) for path in paths if os.path.isdir(path))}
+
+    spare_pids = wait_for_spare_pids(node)
+    assert node.compute_outputs(analysis, user="descriptors") in [{pid, "/dev/shm"} for pid in spare_pids]
+
+
+def test_spare_executor_is_replaced_if_a_hidden_directory_has_been_recreated(tmp_path):
+    def analysis(events, path=str(tmp_path / "state/key")):
+        return {os.getpid(), os.path.exists(path) and os.access(path, os.R_OK)}
+
+    with start_node(tmp_path) as node:
+        spare_pids = wait_for_spare_pids(node)
+        (tmp_path / "state").rename(tmp_path / "old_state")
+        (tmp_path / "state").mkdir()
+        (tmp_path / "state/key").write_text("secret")
+        (pid,) = node.compute_outputs(analysis) - {False}
+        assert pid not in spare_pids
 
 
 def test_template_does_not_depend_on_the_working_directory_of_its_daemon(node):

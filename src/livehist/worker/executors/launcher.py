@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
-from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
+from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, ExpectedCode, TemplateSettings
 from livehist.system.directory_removal import remove_directory
 from livehist.system.hash_secret import can_set_hash_secret
 from livehist.tasks import get_time, run_all
@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MAX_SPARE_COUNT = 16  # Per template. Each holds about 50 MB.
-SPARE_DELAY_SECONDS = 0.02  # After a run has ended, its report and the next run go first.
+SPARE_DELAY_SECONDS = 0.003  # After a run has ended, its report and the next run go first.
 BUSY_SPARE_DELAY_SECONDS = 0.5  # After the start of an executor, whose query may be a trial.
 RETRY_DELAY_SECONDS = 0.5
 WARM_UP_DELAY_SECONDS, MAX_WARM_UP_DELAY_SECONDS = 2.0, 30.0  # Of a deferred one. It waits for idle slots.
@@ -56,22 +56,27 @@ class ExecutorLauncher:
         self._defers_warm_up, settings = settings.defers_warm_up, replace(settings, defers_warm_up=False)
         self.environments = EnvironmentTemplates(settings, environment_store, self._template_hash_secret)
         self._code_store = code_store
+        self._slot_count = slot_count
         self._trusted_users = trusted_users
         # A preempting query needs one more. The nodes that defer are short of memory, or have one user.
         self._spare_count = min(slot_count + (not self._defers_warm_up), MAX_SPARE_COUNT)
         self._spares: dict[ExecutorProcess, TemplateProcess] = {}
         self._library_template: TemplateProcess | None = None
         self._assigned_at = -math.inf
+        self._expected_code = ExpectedCode(settings.account_owner or "", "")
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
         self.spare_check_due = asyncio.Event()
         self._tasks: set[asyncio.Task[Any]] = set()
 
-    async def start(self, is_idle: Callable[[], bool], has_memory: Callable[[], bool], preloads_coffea: bool) -> None:
+    async def start(
+        self, count_free_slots: Callable[[], int], has_memory: Callable[[], bool], preloads_coffea: bool
+    ) -> None:
         self._code_store.clear()
+        self._expected_code = replace(self._expected_code, code_root=self._code_store.create_root())
         template = await self.templates.get_template()
         await run_all(self._add_spare(template) for _ in range(0 if self._defers_warm_up else self._spare_count))
-        self.start_task(self._replace_spares(is_idle, has_memory))
+        self.start_task(self._replace_spares(count_free_slots, has_memory))
         self.start_task(self._limit_unseeded_templates())
         if preloads_coffea and "coffea" in get_profile() and has_memory():
             self.start_task(self._preload_coffea())
@@ -108,17 +113,21 @@ class ExecutorLauncher:
         template = await self._get_template(key, environment, libraries)
         if libraries and not self._needs_own_templates(environment):
             self._library_template = template
-        self._assigned_at = get_time()
-        executor = self._take_spare(template) or await self._fork_executor(template, is_spare=False)
-        executor.libraries = libraries
-        self._assigned = [*self._assigned, executor]
-        try:
-            await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
-        except ConnectionError as error:  # No user code has run, so the node is at fault.
-            reason = executor.output.take_text().strip().rpartition("\n")[2]
-            self.discard_executor(executor)
-            raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
-        return executor
+        self._assigned_at, self._expected_code = get_time(), replace(self._expected_code, user=user)
+        spare = self._take_spare(template)
+        while True:
+            executor = spare or await self._fork_executor(template, None)
+            executor.libraries = libraries
+            self._assigned = [*self._assigned, executor]
+            try:
+                await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
+                return executor
+            except ConnectionError as error:  # No user code has run, so the node is at fault.
+                reason = executor.output.take_text().strip().rpartition("\n")[2] or error
+                self.discard_executor(executor)
+                if spare is None:
+                    raise UnavailableError(f"an executor exited while it was being confined: {reason}") from error
+                spare = None  # Its mounts were outdated.
 
     def lacks_templates(self, key: CodeKey) -> bool:
         """Return whether an interpreter has yet to start for the requirements or the hash secret of `key`."""
@@ -184,7 +193,7 @@ class ExecutorLauncher:
         self._library_template = self._library_template or template
 
     async def _add_spare(self, template: TemplateProcess) -> None:
-        self._spares[await self._fork_executor(template, is_spare=True)] = template
+        self._spares[await self._fork_executor(template, self._expected_code)] = template
 
     async def _warm_up_template(self, is_idle: Callable[[], bool]) -> None:
         for _ in range(round(MAX_WARM_UP_DELAY_SECONDS / WARM_UP_DELAY_SECONDS)):
@@ -194,12 +203,12 @@ class ExecutorLauncher:
         with suppress(LivehistError, OSError):  # The next template starts warm.
             await self.templates.warm_up()
 
-    async def _replace_spares(self, is_idle: Callable[[], bool], has_memory: Callable[[], bool]) -> None:
+    async def _replace_spares(self, count_free_slots: Callable[[], int], has_memory: Callable[[], bool]) -> None:
         if self._defers_warm_up:
-            await self._warm_up_template(is_idle)
+            await self._warm_up_template(lambda: 2 * count_free_slots() > self._slot_count)
         while True:
             try:
-                may_start = is_idle() or get_time() > self._assigned_at + BUSY_SPARE_DELAY_SECONDS
+                may_start = count_free_slots() > 0 or get_time() > self._assigned_at + BUSY_SPARE_DELAY_SECONDS
                 if may_start and (template := await self._find_template_without_spares()) and has_memory():
                     await self._add_spare(template)
                     continue
@@ -223,10 +232,10 @@ class ExecutorLauncher:
             await asyncio.sleep(MIN_UNUSED_SECONDS)
             self.environments.limit_unseeded_templates()
 
-    async def _fork_executor(self, template: TemplateProcess, *, is_spare: bool) -> ExecutorProcess:
+    async def _fork_executor(self, template: TemplateProcess, expected_code: ExpectedCode | None) -> ExecutorProcess:
         executor = ExecutorProcess(template)
         try:
-            await executor.start(is_spare)
+            await executor.start(expected_code)
         except BaseException:
             self.discard_executor(executor)
             raise

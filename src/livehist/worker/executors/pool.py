@@ -209,7 +209,7 @@ class ExecutorPool:
         if self._settings.execution_log is not None:
             os.makedirs(os.path.dirname(self._settings.execution_log), exist_ok=True)
         self._reads.start()
-        await self._launcher.start(self._is_mostly_idle, self._has_memory_for_spare, self._preloads_coffea)
+        await self._launcher.start(self._count_free_slots, self._has_memory_for_spare, self._preloads_coffea)
         if self.isolation is None and self._has_secrets:
             logger.warning("this kernel permits neither mount namespaces nor Landlock: analyses can read node state")
         self._launcher.start_task(self._inspect_executors())
@@ -557,8 +557,8 @@ class ExecutorPool:
         free_slot_count = self._slot_count - sum(not run.is_suspended for run in self._runs)
         self._idle.trim_heaps(free_slot_count, self._slot_count * MAX_UNTRIMMED_BYTES_PER_SLOT)
 
-    def _is_mostly_idle(self) -> bool:
-        return 2 * len(self._runs) < self._slot_count
+    def _count_free_slots(self) -> int:
+        return self._slot_count - len(self._runs)
 
     def _has_memory_for_spare(self) -> bool:
         return self._memory.measure_headroom() > self._memory.max_executor_bytes // 2

@@ -94,11 +94,11 @@ class ExecutorProcess:
         """Only meaningful between runs."""
         return not self.is_killed and self.channel.is_idle()
 
-    async def start(self, is_spare: bool) -> None:
+    async def start(self, expected_code: protocol.ExpectedCode | None) -> None:
         peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            self._pid = await self._template.fork_process(protocol.ForkExecutor(is_spare), descriptors)
+            self._pid = await self._template.fork_process(protocol.ForkExecutor(expected_code), descriptors)
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
