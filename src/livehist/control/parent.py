@@ -174,6 +174,9 @@ class Parent(ABC, Generic[J]):
                 self._job_directives.get(name, {}).pop(job_id, None)
                 if job.ledger.owned:
                     self._schedule_directive(name)
+            for child in self.children.values():  # An idle child ends the job's executors before its next job arrives.
+                if not child.job_ids and (job_id in child.ended_job_ids or job_id in child.report.executor_job_ids):
+                    self._schedule_directive(child.name)
 
     def take_directives(self, lease_seconds: float, now: float) -> list[Send]:
         """Return a directive for every child that reported or has new job directives."""
