@@ -117,7 +117,8 @@ def get_module_name(relative_path: str) -> str:
 
 
 def list_import_roots(module_paths: Mapping[str, Path]) -> set[Path]:
-    return {path.parents[relative_path.count("/")] for relative_path, path in module_paths.items()}
+    items = module_paths.items()
+    return {Path(*parts) for parts in {path.parts[: -1 - relative_path.count("/")] for relative_path, path in items}}
 
 
 def _locate_top_level(name: str) -> tuple[str | None, list[str]]:

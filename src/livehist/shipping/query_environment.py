@@ -1,6 +1,7 @@
 """What a query knows of the client's environment: the declared variables, and the names of what was not sent."""
 
 import filecmp
+import functools
 import os
 import re
 import sys
@@ -27,6 +28,7 @@ MAX_TEXT_BYTES = 256 << 10  # Of a shipped file that may be code or configuratio
 _PRIVATE_DIRECTORIES = frozenset({b"dev", b"proc", b"run", b"sys"})  # Each executor has its own.
 _ACCOUNT_NAME_VARIABLES = ("LOGNAME", "USER")
 _MAX_HOME_DEPTH = 4
+_MIN_CACHED_TEXT_BYTES, _MAX_CACHED_SEARCH_COUNT = 1 << 10, 8192
 
 
 class QueryEnvironment(Struct, frozen=True):
@@ -95,6 +97,20 @@ def _list_entries(directory: bytes, max_count: int | None = None) -> list[bytes]
     return []
 
 
+@functools.lru_cache(maxsize=_MAX_CACHED_SEARCH_COUNT)
+def _search_names(names: frozenset[bytes], text: bytes) -> tuple[bytes, ...]:
+    return tuple(name for name in names if name.rstrip(b"/") in text)
+
+
+def _list_mentioned_names(names: Iterable[bytes], texts: Collection[bytes]) -> list[bytes]:
+    """Return the sorted `names` that occur in `texts`. An edit changes few of a package's files, so it caches by file."""
+    names, is_cached = frozenset(names), range(_MIN_CACHED_TEXT_BYTES, MAX_TEXT_BYTES).__contains__
+    if not names:
+        return []
+    found = set(_search_names.__wrapped__(names, b"\0".join(text for text in texts if not is_cached(len(text)))))
+    return sorted(found.union(*(_search_names(names, text) for text in texts if is_cached(len(text)))))
+
+
 def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[bytes]) -> dict[bytes, list[bytes]]:
     """Return the names that are not shipped in the working directory and beside `shipped_paths`, by directory.
 
@@ -114,9 +130,8 @@ def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[byte
     for prefix, directory, entries in listings:  # Grows by the withheld directories.
         names = {name for name in entries if prefix + name not in shipped} - {b"__pycache__/"}
         withheld.setdefault(prefix, set()).update(names)
-        for name in sorted(name for name in names if name.endswith(b"/")):
-            is_within_limit = len(listings) - len(directories) < MAX_LISTED_DIRECTORY_COUNT
-            if is_within_limit and any(name[:-1] in text for text in code):
+        for name in _list_mentioned_names((name for name in names if name.endswith(b"/")), code):
+            if len(listings) - len(directories) < MAX_LISTED_DIRECTORY_COUNT:
                 members = _list_entries(subdirectory := os.path.join(directory, name), MAX_LISTED_ENTRY_COUNT + 1)
                 listings += [(prefix + name, subdirectory, members)] if len(members) <= MAX_LISTED_ENTRY_COUNT else []
     return {prefix: sorted(names) for prefix, names in sorted(withheld.items())}
@@ -125,7 +140,8 @@ def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[byte
 def list_client_paths(texts: Iterable[bytes]) -> list[bytes]:
     """Return the absolute paths in `texts`, and their ancestors, that exist on this machine."""
     names = b"|".join(map(re.escape, sorted(set(os.listdir(b"/")) - _PRIVATE_DIRECTORIES)))
-    matches = {match for text in texts for match in re.findall(rb"/(?:%s)\b[\w./+@=-]*" % names, text)}
+    pattern = re.compile(rb"/(?:%s)\b[\w./+@=-]*" % names)
+    matches = {match for text in texts for match in pattern.findall(text)}
     paths = [Path(os.fsdecode(match)) for match in sorted(sorted(matches), key=len)[:MAX_LISTED_ENTRY_COUNT]]
     return sorted(filter(os.path.exists, {bytes(item) for path in paths for item in (path, *path.parents)}))
 
@@ -134,11 +150,11 @@ def list_home_paths(texts: Collection[bytes]) -> list[bytes]:
     """Return the existing paths, relative to the home directory, all of whose names occur in `texts`."""
     if not any(word in text for text in texts for word in (b"home", b"HOME", b"expanduser")):
         return []
-    home, code, paths = os.path.expanduser(b"~"), b"\0".join(texts), [b""]
+    home, paths = os.path.expanduser(b"~"), [b""]
     for prefix in paths:  # Grows by the mentioned entries.
         if prefix.count(b"/") < _MAX_HOME_DEPTH and len(paths) < MAX_LISTED_ENTRY_COUNT:
             names = _list_entries(os.path.join(home, prefix), MAX_LISTED_ENTRY_COUNT**2)
-            paths += [prefix + name for name in sorted(names) if name.rstrip(b"/") in code]
+            paths += [prefix + name for name in _list_mentioned_names(names, texts)]
     return [path.rstrip(b"/") for path in paths[1:]]
 
 
@@ -154,8 +170,9 @@ def list_ambiguous_paths(
     for prefix, directory in [(b"./", Path.cwd()), *((b"", root) for root in sorted(list_import_roots(located_paths)))]:
         top_level_names = {os.fsdecode(name).rstrip("/") for name in _list_entries(bytes(directory))}
         for name, path in shipped_paths.items():
-            other = directory / name if name.partition("/")[0] in top_level_names else path
-            is_other_file = name not in module_paths and other != path and other.is_file() and not other.samefile(path)
+            if name in module_paths or name.partition("/")[0] not in top_level_names:
+                continue
+            is_other_file = (other := directory / name) != path and other.is_file() and not other.samefile(path)
             if is_other_file and not filecmp.cmp(other, path, False):
                 ambiguous[prefix + os.fsencode(name)] = bytes(other)
     return ambiguous
@@ -164,6 +181,11 @@ def list_ambiguous_paths(
 def list_installed_packages() -> list[str]:
     """Return the top-level names in this process's installation directories."""
     directories = [path for path in sys.path if isinstance(path, str) and not is_local_path("", os.path.join(path, ""))]
-    entries = (os.fsdecode(name) for path in directories for name in _list_entries(os.fsencode(path)))
-    names = {name.rstrip("/").partition(".")[0] for name in entries if name.endswith(("/", ".py", ".so"))}
+    return list(_parse_package_names(tuple(name for path in directories for name in _list_entries(os.fsencode(path)))))
+
+
+@functools.lru_cache(maxsize=1)
+def _parse_package_names(entries: tuple[bytes, ...]) -> list[str]:
+    texts = map(os.fsdecode, entries)
+    names = {name.rstrip("/").partition(".")[0] for name in texts if name.endswith(("/", ".py", ".so"))}
     return sorted(filter(str.isidentifier, names - sys.stdlib_module_names - {"__pycache__"}))
