@@ -28,6 +28,7 @@ from livehist.analysis_state.bounds_checks import needs_bounds_checks
 from livehist.analysis_state.frozen_values import has_stale_helper, record_compilation
 from livehist.compiled.program import Program
 from livehist.shipping.local_modules import is_local_path
+from livehist.shipping.numba_objects import index_registered_functions
 from livehist.shipping.pickling import AnalysisPickler
 
 
@@ -191,6 +192,7 @@ def verify_dispatcher() -> bool:
 def load_compiler() -> None:
     """Import what numba needs for any compilation."""
     registry.cpu_target.target_context.refresh()
+    index_registered_functions()
 
 
 @contextmanager

@@ -4,7 +4,7 @@ import ctypes
 import functools
 import sys
 from types import FunctionType
-from typing import Any
+from typing import Any, ClassVar
 
 
 def _is_instance(value: Any, module_name: str, class_name: str) -> bool:
@@ -107,18 +107,25 @@ def _list_registered_functions() -> list[tuple[Any, Any]]:
     return getattr(getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None), "globals", [])
 
 
-@functools.lru_cache(maxsize=1)
-def _index_function_types(count: int) -> dict[int, list[Any]]:
-    """Return the types of the first `count` functions in numba's registry, which only grows, by their ID."""
-    types_by_id: dict[int, list[Any]] = {}
-    for function, function_type in _list_registered_functions()[:count]:
-        types_by_id.setdefault(id(function), []).append(function_type)
-    return types_by_id
+class _RegistryIndex:
+    """The entries of numba's registry, which only grows, by function ID and position."""
+
+    types_by_id: ClassVar[dict[int, dict[int, Any]]] = {}
+    entry_count = 0
+
+
+def index_registered_functions() -> dict[int, dict[int, Any]]:
+    """A template calls this before it forks. An executor would copy thousands of pages by visiting every entry."""
+    start = _RegistryIndex.entry_count
+    for position, (function, function_type) in enumerate(_list_registered_functions()[start:], start):
+        _RegistryIndex.types_by_id.setdefault(id(function), {})[position] = function_type
+        _RegistryIndex.entry_count = position + 1
+    return _RegistryIndex.types_by_id
 
 
 def add_overloads(function: FunctionType, reduction: tuple[Any, ...]) -> tuple[Any, ...]:
     """Return `reduction` of `function`, extended by what `overload` or `register_jitable` has registered for it."""
-    function_types = _index_function_types(len(_list_registered_functions())).get(id(function), [])
+    function_types = list(index_registered_functions().get(id(function), {}).values())
     templates = [template for item in function_types for template in getattr(item, "templates", ())]
     overloads = [
         (template._overload_func, {"jit_options": template._jit_options, "strict": template._strict})

@@ -103,7 +103,7 @@ def _search_names(names: frozenset[bytes], text: bytes) -> tuple[bytes, ...]:
 
 
 def _list_mentioned_names(names: Iterable[bytes], texts: Collection[bytes]) -> list[bytes]:
-    """Return the sorted `names` that occur in `texts`. An edit changes few of a package's files, so it caches by file."""
+    """Return the sorted `names` that occur in `texts`. It caches by text, since an edit changes few files."""
     names, is_cached = frozenset(names), range(_MIN_CACHED_TEXT_BYTES, MAX_TEXT_BYTES).__contains__
     if not names:
         return []

@@ -121,7 +121,7 @@ def _get_host_path(path: Path) -> Path:
 
 
 def mount_ruled_paths(rules: Rules) -> None:
-    """After `enter_namespaces`, hide and expose the paths of `rules`, and give /dev only `DEVICES` and shared memory."""
+    """After `enter_namespaces`, hide and expose the paths of `rules`. /dev gets only `DEVICES` and shared memory."""
     access_by_path = {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
     descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
