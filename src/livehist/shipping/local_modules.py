@@ -272,7 +272,10 @@ class ModuleCollector:
             self.sources[name], package = _Source(content, relative_path, path.absolute()), name.partition(".")[0]
             is_whole = self.locations[package][0] is not None  # Unlike a namespace package.
             # A member that nothing imports by name may be imported dynamically, and then needs its own imports.
-            if not is_whole or any(map(self._is_local_package, set(_iter_imported_packages(content)) - {package})):
+            if not is_whole:
                 self._pending_names += self.get_summary(name).imports
+            elif any(map(self._is_local_package, set(_iter_imported_packages(content)) - {package})):
+                imports = self.get_summary(name).imports  # The other members pass through this method themselves.
+                self._pending_names += [item for item in imports if item.partition(".")[0] != package]
         paths = self.binary_paths if path.name.endswith(_BINARY_DATA_SUFFIXES) else self.paths
         paths[relative_path] = path.absolute()

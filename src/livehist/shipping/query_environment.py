@@ -98,17 +98,22 @@ def _list_entries(directory: bytes, max_count: int | None = None) -> list[bytes]
 
 
 @functools.lru_cache(maxsize=_MAX_CACHED_SEARCH_COUNT)
-def _search_names(names: frozenset[bytes], text: bytes) -> tuple[bytes, ...]:
-    return tuple(name for name in names if name.rstrip(b"/") in text)
+def _remove_mentioned_names(names: frozenset[bytes], text: bytes) -> frozenset[bytes]:
+    mentioned = [name for name in names if name.rstrip(b"/") in text]
+    return names.difference(mentioned) if mentioned else names
 
 
 def _list_mentioned_names(names: Iterable[bytes], texts: Collection[bytes]) -> list[bytes]:
     """Return the sorted `names` that occur in `texts`. It caches by text, since an edit changes few files."""
-    names, is_cached = frozenset(names), range(_MIN_CACHED_TEXT_BYTES, MAX_TEXT_BYTES).__contains__
-    if not names:
-        return []
-    found = set(_search_names.__wrapped__(names, b"\0".join(text for text in texts if not is_cached(len(text)))))
-    return sorted(found.union(*(_search_names(names, text) for text in texts if is_cached(len(text)))))
+    other_names, uncached_texts = (names := frozenset(names)), []
+    for text in texts:
+        if not other_names:
+            break
+        if _MIN_CACHED_TEXT_BYTES <= len(text) <= MAX_TEXT_BYTES:
+            other_names = _remove_mentioned_names(other_names, text)
+        else:
+            uncached_texts.append(text)
+    return sorted(names - _remove_mentioned_names.__wrapped__(other_names, b"\0".join(uncached_texts)))
 
 
 def list_withheld_paths(shipped_paths: Mapping[str, Path], code: Collection[bytes]) -> dict[bytes, list[bytes]]:
