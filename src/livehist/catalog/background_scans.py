@@ -65,7 +65,7 @@ async def rescan_dataset(catalog: Catalog, entry: CatalogEntry) -> None:
         for start in range(0, len(selected_files), FILES_PER_SCAN):
             if not catalog.is_current(entry):
                 return
-            (scan := catalog.create_scan()).owner = entry.info.owner
+            (scan := catalog.create_scan()).sites.owner = entry.info.owner
             unreachable_roots, descriptions = await scan.describe_replicas(
                 selected_files[start : start + FILES_PER_SCAN], ScanDepth.BACKGROUND_CONTENT, url_cache
             )

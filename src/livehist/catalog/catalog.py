@@ -15,7 +15,7 @@ from weakref import WeakValueDictionary
 from cachetools import LRUCache, TTLCache
 from msgspec.structs import replace
 
-from livehist.catalog.cluster_scan import ClusterScan, GetSites
+from livehist.catalog.cluster_scan import ClusterScan
 from livehist.catalog.manifest_store import ManifestStore
 from livehist.catalog.names import (
     ADMIN_USER,
@@ -26,20 +26,13 @@ from livehist.catalog.names import (
     EntryTable,
 )
 from livehist.catalog.root_history import POPULATED_ROOT_PREFIX, ROOTS_PER_COMMIT, RootHistory
+from livehist.catalog.scan_sites import GetSites
 from livehist.catalog.sibling_skims import StoredDataset
 from livehist.catalog.url_indexes import RETENTION_SECONDS, UrlCache, UrlIndexes
-from livehist.errors import (
-    AuthenticationError,
-    InvalidRequestError,
-    NotFoundError,
-    OutputError,
-    UnavailableError,
-)
+from livehist.errors import AuthenticationError, InvalidRequestError, NotFoundError, OutputError, UnavailableError
 from livehist.events.index.file_index import INTERPRETATION_VERSION
 from livehist.migrations.catalog.entries import migrate_entry_files
-from livehist.model.client_messages import (
-    Datasets,
-)
+from livehist.model.client_messages import Datasets
 from livehist.model.codec import check_format_version, decode, encode
 from livehist.model.derived import is_derived_root
 from livehist.model.derived_messages import ShareDataset

@@ -17,19 +17,12 @@ from livehist.catalog.manifests import (
     raise_problems,
     truncate_problems,
 )
-from livehist.catalog.names import (
-    MAX_NAME_LENGTH,
-    CatalogEntry,
-)
+from livehist.catalog.names import MAX_NAME_LENGTH, CatalogEntry
 from livehist.catalog.recent_resolutions import RecentResolution, create_resolution_cache
 from livehist.catalog.repetitions import have_equal_patterns, omit_files_of_other_paths
 from livehist.catalog.scan_table import RunScan
 from livehist.catalog.skim_patterns import match_skim
-from livehist.errors import (
-    InvalidRequestError,
-    RegistrationError,
-    UnavailableError,
-)
+from livehist.errors import InvalidRequestError, RegistrationError, UnavailableError
 from livehist.file_service.patterns import normalize_pattern
 from livehist.model.catalog_messages import ScanDepth
 from livehist.model.client_messages import (
@@ -154,7 +147,9 @@ class Registrar:
             )
             files = await run_gil_bound(inherit_revisions, previous_files, files)
             if not allow_missing:
-                raise_problems(await run_gil_bound(find_missing_directories, previous_files, files, scan.list_roots()))
+                raise_problems(
+                    await run_gil_bound(find_missing_directories, previous_files, files, scan.sites.list_roots())
+                )
             async with self._catalog.lock_names([name]):
                 is_superseded = self._last_change_by_name.get(name, -1) > request_number
                 if is_superseded or (expected is not None and not self._catalog.is_current(expected)):
@@ -164,7 +159,7 @@ class Registrar:
                             f"data set {name!r} was deleted or changed by another call during the scan"
                         )
                     if is_superseded:
-                        return Datasets([current.info], sorted(scan.unlisted_roots))
+                        return Datasets([current.info], sorted(scan.matcher.unlisted_roots))
                 owner = self._authorize_registration(name, user)
                 table_blob = await self._catalog.url_indexes.store_table(url_cache, files)
                 info = await self._catalog.add_dataset(
@@ -179,7 +174,7 @@ class Registrar:
                     message.file_lists,
                 )
                 self._last_change_by_name[name] = request_number
-        return Datasets([info], sorted(scan.unlisted_roots))
+        return Datasets([info], sorted(scan.matcher.unlisted_roots))
 
     async def _find_equal_registration(
         self, message: RegisterDataset, patterns: list[FilePattern]

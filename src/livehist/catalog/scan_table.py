@@ -49,7 +49,7 @@ class ScanTable:
             if len(self._running) >= MAX_RUNNING_SCANS:
                 raise InvalidRequestError(f"{MAX_RUNNING_SCANS} scans are in progress, which is the limit")
             scan = self._create_scan()
-            scan.user = request.user or ""
+            scan.sites.user = request.user or ""
             task: asyncio.Task[Message | Reply] = asyncio.create_task(
                 self._requests.execute_once(str(request.user), message, functools.partial(run_scan, scan))
                 if isinstance(message, Mutation)
@@ -61,7 +61,7 @@ class ScanTable:
 
     def list_users(self) -> set[str]:
         """Return those who have a scan in progress."""
-        return {entry.scan.user for entry in self._running.values()}
+        return {entry.scan.sites.user for entry in self._running.values()}
 
     def _finish_scan(self, key: tuple[str | None, str]) -> None:
         scan_id = self._scan_id_by_key.pop(key)
@@ -81,7 +81,7 @@ class ScanTable:
             raise NotLeaderError("this master stopped leading during the scan")
         if entry.task.done():
             return result if isinstance(result := entry.task.result(), Reply) else Reply(result)
-        return Reply(ScanProgress(scan_id, entry.scan.described_count, entry.scan.total_count))
+        return Reply(ScanProgress(scan_id, entry.scan.describer.described_count, entry.scan.describer.total_count))
 
     def close(self) -> None:
         for entry in self._running.values():

@@ -6,10 +6,7 @@ import functools
 from livehist.catalog.catalog import Catalog, authorize_change
 from livehist.catalog.registration import Registrar
 from livehist.catalog.scan_table import ScanTable
-from livehist.errors import (
-    AuthenticationError,
-    NotFoundError,
-)
+from livehist.errors import AuthenticationError, NotFoundError
 from livehist.model.catalog_messages import AwaitScan
 from livehist.model.client_messages import (
     CheckFiles,

@@ -11,8 +11,8 @@ from pyroaring import BitMap
 from livehist import metrics
 from livehist.catalog.background_scans import run_background_scans
 from livehist.catalog.catalog import Catalog
-from livehist.catalog.cluster_scan import SiteLocation
 from livehist.catalog.friends import list_with_friends
+from livehist.catalog.scan_sites import SiteLocation
 from livehist.catalog.service import CatalogService
 from livehist.control.commands import Send
 from livehist.control.parent import LEASE_SECONDS

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from livehist.catalog import catalog as catalog_module
 from livehist.catalog.catalog import Catalog
-from livehist.catalog.cluster_scan import SiteLocation
+from livehist.catalog.scan_sites import SiteLocation
 from livehist.catalog.service import CatalogService
 from livehist.catalog.site_scan import SiteScanner
 from livehist.errors import NotFoundError, ProtocolError, RegistrationError, UnavailableError
