@@ -16,13 +16,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
-from numba._helperlib import (  # type: ignore[attr-defined]
-    rnd_get_np_state_ptr,
-    rnd_get_py_state_ptr,
-    rnd_get_state,
-    rnd_seed,
-    rnd_set_state,
-)
+from numba._helperlib import rnd_get_np_state_ptr, rnd_get_py_state_ptr, rnd_get_state, rnd_seed, rnd_set_state  # type: ignore[attr-defined]
 from numba.extending import overload
 from numpy.random import _mt19937, _philox, bit_generator, mtrand
 

@@ -25,9 +25,9 @@ from livehist.shipping.cache_entries import has_plain_entries
 from livehist.shipping.expected_import import get_package_version, list_package_names
 from livehist.shipping.module_changes import assign_constants
 from livehist.shipping.module_variables import Variable, iter_variables
-from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.sentinels import find_sentinels
 from livehist.shipping.temporary_files import write_changed_files
+from livehist.shipping.unpickling import AnalysisUnpickler
 from livehist.shipping.value_digests import compute_structure_digest
 from livehist.shipping.value_summaries import are_equal_summaries, summarize_value
 from livehist.shipping.withheld_values import WithheldValue

@@ -48,10 +48,10 @@ from livehist.shipping.client_caches import ClientCache
 from livehist.shipping.iterated_sets import reorder_module_sets
 from livehist.shipping.local_modules import has_shared_libraries
 from livehist.shipping.module_changes import list_changed_variables
-from livehist.shipping.pickling import AnalysisUnpickler
 from livehist.shipping.pieces import PIECE_BYTES
 from livehist.shipping.process_settings import apply_call_settings, raises_warnings
 from livehist.shipping.query_environment import QueryEnvironment
+from livehist.shipping.unpickling import AnalysisUnpickler
 from livehist.system.garbage_collection import pause_garbage_collection
 from livehist.system.mapped_files import map_files
 

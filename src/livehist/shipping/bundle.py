@@ -9,8 +9,8 @@ import os
 import re
 import sys
 from collections.abc import Callable, Iterable
-from types import ModuleType
-from typing import Any
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,9 +18,9 @@ from livehist.errors import InvalidRequestError
 from livehist.model.codec import encode
 from livehist.model.queries import Code
 from livehist.shipping.aliases import build_view_reductions, list_reachable_objects
-from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact
+from livehist.shipping.artifact import ANALYSIS_FORMAT_VERSION, AnalysisArtifact, ExpectedImport
 from livehist.shipping.behaviors import attach_behaviors
-from livehist.shipping.bundle_files import FileRequest, check_bundle_size, load_bundle_files
+from livehist.shipping.bundle_files import BundleFiles, BundleRequest, check_bundle_size, load_bundle_files
 from livehist.shipping.bytecode import iter_code_objects, iter_imports, list_code_names
 from livehist.shipping.change_finder import ChangeFinder, list_secrets
 from livehist.shipping.client_caches import ClientCache, Reductions, find_client_caches
@@ -32,7 +32,7 @@ from livehist.shipping.computed_lookups import (
 )
 from livehist.shipping.configured_packages import list_configured_packages
 from livehist.shipping.expected_import import get_package_version
-from livehist.shipping.explicit_settings import ScriptCalls, list_script_namespaces
+from livehist.shipping.explicit_settings import ScriptCalls, Setting, list_script_namespaces
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms, is_filled_histogram
 from livehist.shipping.generator_seeds import compute_generator_digests
 from livehist.shipping.iterated_sets import list_set_orders, may_observe_hashes
@@ -42,11 +42,7 @@ from livehist.shipping.module_changes import AnalysisWithChanges, ModuleChanges
 from livehist.shipping.module_variables import is_user_function
 from livehist.shipping.pickling import EVALUATION_NAMES, AnalysisPickler, pickle_or_omit
 from livehist.shipping.pieces import MIN_DIVIDED_PICKLE_BYTES, compute_digests, divide_buffers
-from livehist.shipping.process_settings import (
-    encode_call_settings,
-    has_arguments,
-    read_file_times,
-)
+from livehist.shipping.process_settings import encode_call_settings, has_arguments, read_file_times
 from livehist.shipping.query_environment import (
     MAX_TEXT_BYTES,
     QueryEnvironment,
@@ -72,6 +68,30 @@ _GZIP_MAGIC = b"\x1f\x8b"  # Such a file shows no path, and packages have megaby
 _MAX_EVALUATED_GLOBAL_BYTES = 16 << 20  # A word in a string may only resemble the name of a sample of events.
 
 
+class _ClientVariables(NamedTuple):
+    """Environment variables. `overrides` are the declared ones that have another value in this process."""
+
+    shipped: dict[bytes, bytes]
+    withheld_names: set[str]
+    overrides: Variables
+    has_time_zone: bool
+
+
+class _Contents(NamedTuple):
+    """What the analysis needs. `analysis` includes the `changes`, and `functions` are the user's that it may call."""
+
+    analysis: Callable[..., Any]
+    pickler: AnalysisPickler
+    pickled_analysis: bytes
+    files: BundleFiles
+    changes: ModuleChanges
+    functions: list[FunctionType]
+    libraries: list[str]
+    scripts: list[dict[str, Any]]
+    settings: set[Setting]
+    variables: _ClientVariables
+
+
 def build_bundle(
     analysis: Callable[..., Any],
     files: PathArgument | Iterable[PathArgument] = (),
@@ -88,26 +108,72 @@ def build_bundle(
         raise InvalidRequestError(f"the analysis must be callable, not of type {type(analysis).__name__}")
     if any(get_hash_secret()) and _LOCAL_WORKER_MODULES.isdisjoint(sys.modules):
         _report_random_secret()
-    pickler, pickled_analysis = _pickle_analysis(analysis)
     modules = [modules] if isinstance(modules, str | ModuleType) else list(modules)
     forced_names = tuple(module if isinstance(module, str) else module.__name__ for module in modules)
     files = [files] if isinstance(files, str | os.PathLike) else list(files)
     data_paths = tuple(os.fspath(file) for file in files)
-    variables = encode_variables(environment := {} if environment is None else environment)
-    defaults = {name: value for name, value in get_default_variables().items() if name not in environment}
-    variables |= encode_variables(defaults)
-    withheld_names = os.environ.keys() - environment.keys() - defaults.keys()
-    overrides = {name: value for name, value in environment.items() if os.environ.get(name) != value}
+    contents = _collect_contents(analysis, forced_names, data_paths, {} if environment is None else environment)
+    pickler, changes, bundle_files, variables = contents.pickler, contents.changes, contents.files, contents.variables
+    check_script_lookups(contents.functions)
+    directories = list_client_directories(bundle_files)
+    script_calls = ScriptCalls(contents.settings, contents.scripts, pickler, changes.expected_import.module_names)
+    secrets = list_secrets(variables.withheld_names)
+    caches, omissions = find_client_caches(pickler, changes, directories, secrets, bool(variables.overrides))
+    final_pickler, content = pickler, contents.pickled_analysis
+    if caches:
+        final_pickler, content = _pickle_analysis(contents.analysis, caches, omissions)
+    pieces, segments = final_pickler.divide_content() if len(content) >= MIN_DIVIDED_PICKLE_BYTES else ([], [])
+    buffer_pieces, buffer_ranges = divide_buffers(final_pickler.buffers)
+    artifact = AnalysisArtifact(
+        format_version=ANALYSIS_FORMAT_VERSION,
+        libraries=bundle_files.collector.list_libraries(),
+        pickled_analysis=b"" if pieces else content,
+        source_lines=_collect_source_lines(pickler),
+        assigned_constants=changes.constants,
+        expected_import=_complete_expected_import(contents, directories),
+        has_cache_entries=bool(caches),
+        pandas_options=list_pandas_options(contents.libraries),
+        explicit_names=script_calls.list_explicit_names(pickler.strings),
+        pickle_digests=compute_digests(pieces),
+        pickle_segments=segments,
+        buffer_digests=compute_digests(buffer_pieces),
+        buffer_ranges=buffer_ranges,
+    )
+    query_environment = _describe_environment(contents, script_calls, final_pickler, artifact)
+    artifacts = {hashlib.sha256(item).hexdigest(): item for item in map(encode, (artifact, query_environment))}
+    function_digest, environment_digest = artifacts
+    digests = artifact.pickle_digests + artifact.buffer_digests
+    piece_by_digest: dict[str, Any] = dict(zip(digests, pieces + buffer_pieces, strict=True))
+    artifacts.update(itertools.chain(piece_by_digest.items(), *bundle_files.pieces.values()))
+    byte_count = sum(bundle_files.compute_sizes().values()) + sum(map(len, piece_by_digest.values()))
+    code = Code(function_digest, bundle_files.list_digests(), environment_digest, hash_secret=get_hash_secret())
+    return replace(code, pickle_digests=tuple(piece_by_digest), byte_count=byte_count), artifacts
+
+
+def _classify_variables(declared: Variables) -> _ClientVariables:
+    encoded = encode_variables(declared)
+    defaults = {name: value for name, value in get_default_variables().items() if name not in declared}
+    return _ClientVariables(
+        shipped=encoded | encode_variables(defaults),
+        withheld_names=os.environ.keys() - declared.keys() - defaults.keys(),
+        overrides={name: value for name, value in declared.items() if os.environ.get(name) != value},
+        has_time_zone="TZ" in declared,
+    )
+
+
+def _collect_contents(
+    analysis: Callable[..., Any], forced_names: tuple[str, ...], data_paths: tuple[str, ...], environment: Variables
+) -> _Contents:
+    """Repeat the search until it finds nothing new: a changed value can refer to further modules and variables."""
+    pickler, content = _pickle_analysis(shipped_analysis := analysis)
+    variables = _classify_variables(environment)
     scripts = list_script_namespaces(pickler.functions)
-    shipped_analysis, settings = analysis, list_explicit_settings(scripts)
-    changes = ModuleChanges({}, {}, [], [], {})
-    finder = ChangeFinder(_list_data_texts(pickler), withheld_names, overrides)
-    while True:  # A changed value can refer to further modules and variables.
-        bundle_files = load_bundle_files(FileRequest(_list_module_names(pickler), forced_names, data_paths))
-        collector, paths, contents, file_pieces = bundle_files
-        sizes = {name: sum(len(piece) for _, piece in pieces) for name, pieces in file_pieces.items()}
-        check_bundle_size(sizes | {"the pickled analysis": sum(map(len, [pickled_analysis, *pickler.buffers]))})
-        found = finder.find_changes(pickler, bundle_files)
+    settings, changes = list_explicit_settings(scripts), ModuleChanges({}, {}, [], [], {})
+    finder = ChangeFinder(_list_data_texts(pickler), variables.withheld_names, variables.overrides)
+    while True:
+        files = load_bundle_files(BundleRequest(_list_module_names(pickler), forced_names, data_paths))
+        check_bundle_size(files.compute_sizes() | {"the pickled analysis": sum(map(len, [content, *pickler.buffers]))})
+        found, collector = finder.find_changes(pickler, files), files.collector
         libraries = collector.list_member_libraries() if found.has_dynamic_imports else collector.list_libraries()
         configured_names = list_configured_packages(settings, scripts, pickler, libraries)
         if new_names := [name for name in configured_names if name not in forced_names]:
@@ -124,72 +190,53 @@ def build_bundle(
             changes.values.keys() - previous.values.keys() or changes.detached.keys() - previous.detached.keys()
         )
         if not has_new_values and set(subclasses) <= set(previous.subclasses):
-            break
-        pickler, pickled_analysis = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
-    check_script_lookups(functions)
-    directories = list_client_directories(bundle_files)
-    script_calls = ScriptCalls(settings, scripts, pickler, module_names)
-    caches, omissions = find_client_caches(pickler, changes, directories, list_secrets(withheld_names), bool(overrides))
-    strings, final_pickler = pickler.strings | changes.absolute_paths, pickler
-    if caches:
-        final_pickler, pickled_analysis = _pickle_analysis(shipped_analysis, caches, omissions)
-        strings |= final_pickler.strings
-    set_orders = list_set_orders(final_pickler, module_names)
-    pieces, segments = final_pickler.divide_content() if len(pickled_analysis) >= MIN_DIVIDED_PICKLE_BYTES else ([], [])
-    buffer_pieces, buffer_ranges = divide_buffers(final_pickler.buffers)
-    pickle_digests, buffer_digests = compute_digests(pieces), compute_digests(buffer_pieces)
-    artifact = AnalysisArtifact(
-        ANALYSIS_FORMAT_VERSION,
-        collector.list_libraries(),
-        b"" if pieces else pickled_analysis,
-        _collect_source_lines(pickler),
-        changes.constants,
-        replace(
-            changes.expected_import,
-            directories=sorted(map(os.fsencode, directories)),
-            package_versions=_list_package_versions(collector),
-            iterated_set=changes.expected_import.iterated_set
-            or ("the analysis" if may_observe_hashes(functions) else None),
-        ),
-        bool(caches),
-        list_pandas_options(libraries),
-        script_calls.list_explicit_names(pickler.strings),
-        pickle_digests,
-        segments,
-        buffer_digests,
-        buffer_ranges,
+            return _Contents(
+                shipped_analysis, pickler, content, files, changes, functions, libraries, scripts, settings, variables
+            )
+        pickler, content = _pickle_analysis(shipped_analysis := AnalysisWithChanges(analysis, changes))
+
+
+def _complete_expected_import(contents: _Contents, directories: Iterable[str]) -> ExpectedImport:
+    expected = contents.changes.expected_import
+    return replace(
+        expected,
+        directories=sorted(map(os.fsencode, directories)),
+        package_versions=_list_package_versions(contents.files.collector),
+        iterated_set=expected.iterated_set or ("the analysis" if may_observe_hashes(contents.functions) else None),
     )
-    sources = {get_module_name(path): content for path, content in contents.items() if path.endswith(".py")}
-    small_files = (content for content in contents.values() if len(content) <= MAX_TEXT_BYTES)
-    texts = [*variables.values(), *(content for content in small_files if not content.startswith(_GZIP_MAGIC))]
-    encoded_strings = [text.encode(errors="replace") for text in strings]
-    query_environment = QueryEnvironment(
-        variables,
-        sorted(map(os.fsencode, withheld_names)),
-        sorted(sources.keys() & sys.modules.keys()),
-        list_withheld_paths(paths, [b"\0".join(encoded_strings) if pieces else pickled_analysis, *sources.values()]),
-        os.getcwdb(),
-        list_client_paths([*(text for text in encoded_strings if text.startswith(b"/")), *texts]),
-        list_home_paths([*encoded_strings, *texts]),
-        list_ambiguous_paths(paths, collector.paths, contents),
-        list_installed_packages(),
-        b"" if "TZ" in environment else read_time_zone(),
-        set_orders,
-        changes.set_orders,
-        encode_call_settings(script_calls, libraries),
-        compute_generator_digests(script_calls),
-        has_arguments(),
-        read_file_times(paths, [*encoded_strings, *sources.values()]),
-        read_pickled_layouts(final_pickler.functions, (value for value, _ in final_pickler.sets)),
-        changes.layouts,
+
+
+def _describe_environment(
+    contents: _Contents, script_calls: ScriptCalls, final_pickler: AnalysisPickler, artifact: AnalysisArtifact
+) -> QueryEnvironment:
+    """`final_pickler` has also pickled the entries of the client's caches."""
+    changes, files, variables = contents.changes, contents.files, contents.variables
+    sources = {get_module_name(path): content for path, content in files.contents.items() if path.endswith(".py")}
+    small_files = (content for content in files.contents.values() if len(content) <= MAX_TEXT_BYTES)
+    texts = [*variables.shipped.values(), *(content for content in small_files if not content.startswith(_GZIP_MAGIC))]
+    all_strings = contents.pickler.strings | changes.absolute_paths | final_pickler.strings
+    strings = [text.encode(errors="replace") for text in all_strings]
+    pickled_text = artifact.pickled_analysis or b"\0".join(strings)
+    return QueryEnvironment(
+        variables=variables.shipped,
+        withheld_names=sorted(map(os.fsencode, variables.withheld_names)),
+        imported_modules=sorted(sources.keys() & sys.modules.keys()),
+        withheld_paths=list_withheld_paths(files.paths, [pickled_text, *sources.values()]),
+        client_directory=os.getcwdb(),
+        client_paths=list_client_paths([*(text for text in strings if text.startswith(b"/")), *texts]),
+        home_paths=list_home_paths([*strings, *texts]),
+        ambiguous_paths=list_ambiguous_paths(files.paths, files.collector.paths, files.contents),
+        installed_packages=list_installed_packages(),
+        time_zone=b"" if variables.has_time_zone else read_time_zone(),
+        set_orders=list_set_orders(final_pickler, changes.expected_import.module_names),
+        module_set_orders=changes.set_orders,
+        call_settings=encode_call_settings(script_calls, contents.libraries),
+        generator_digests=compute_generator_digests(script_calls),
+        has_arguments=has_arguments(),
+        file_times=read_file_times(files.paths, [*strings, *sources.values()]),
+        pickled_layouts=read_pickled_layouts(final_pickler.functions, (value for value, _ in final_pickler.sets)),
+        module_layouts=changes.layouts,
     )
-    artifacts = {hashlib.sha256(content).hexdigest(): content for content in map(encode, (artifact, query_environment))}
-    function_digest, environment_digest = artifacts
-    piece_by_digest: dict[str, Any] = dict(zip(pickle_digests + buffer_digests, pieces + buffer_pieces, strict=True))
-    artifacts.update(itertools.chain(piece_by_digest.items(), *file_pieces.values()))
-    byte_count = sum(sizes.values()) + sum(map(len, piece_by_digest.values()))
-    code = Code(function_digest, bundle_files.list_digests(), environment_digest, hash_secret=get_hash_secret())
-    return replace(code, pickle_digests=tuple(piece_by_digest), byte_count=byte_count), artifacts
 
 
 @functools.cache

@@ -35,7 +35,7 @@ _ENTRY_BYTES = 4 << 10  # Per file.
 Pieces = list[tuple[str, bytes]]  # Each with its SHA-256 digest.
 
 
-class FileRequest(NamedTuple):
+class BundleRequest(NamedTuple):
     module_names: tuple[str, ...]
     forced_module_names: tuple[str, ...]
     data_paths: tuple[str, ...]
@@ -51,6 +51,9 @@ class BundleFiles(NamedTuple):
     paths: dict[str, Path]
     contents: dict[str, bytes]
     pieces: dict[str, Pieces]
+
+    def compute_sizes(self) -> dict[str, int]:
+        return {name: sum(len(piece) for _, piece in pieces) for name, pieces in self.pieces.items()}
 
     def list_digests(self) -> tuple[tuple[str, str], ...]:
         return tuple((name, digest) for name, pieces in self.pieces.items() for digest, _ in pieces)
@@ -150,7 +153,7 @@ def _compile_module(relative_path: str, source: bytes, source_path: Path) -> dic
     return {str(bytecode_path): header + marshal.dumps(code, _MARSHAL_VERSION)}
 
 
-def _read_files(request: FileRequest) -> BundleFiles:
+def _read_files(request: BundleRequest) -> BundleFiles:
     collector = ModuleCollector()
     for name in request.forced_module_names:
         if not collector.force_module(name):
@@ -184,7 +187,7 @@ def _read_files(request: FileRequest) -> BundleFiles:
     return BundleFiles(collector, paths, contents, pieces)
 
 
-def load_bundle_files(request: FileRequest) -> BundleFiles:
+def load_bundle_files(request: BundleRequest) -> BundleFiles:
     """Return the current files, which the caller must not modify. Unchanged ones cost one `stat` each."""
     key = request, os.getcwd(), tuple(sys.path)
     with _cache_lock:

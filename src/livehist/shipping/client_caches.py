@@ -31,8 +31,9 @@ from livehist.shipping.expected_import import (
 )
 from livehist.shipping.module_changes import ModuleChanges
 from livehist.shipping.module_variables import Variable
-from livehist.shipping.pickling import AnalysisPickler, AnalysisUnpickler, CachedFunction, is_importable, pickle_or_omit
+from livehist.shipping.pickling import AnalysisPickler, CachedFunction, is_importable, pickle_or_omit
 from livehist.shipping.sentinels import find_sentinels, list_sentinel_names
+from livehist.shipping.unpickling import AnalysisUnpickler
 from livehist.shipping.value_digests import compute_digest
 from livehist.shipping.value_summaries import summarize_value
 

@@ -9,9 +9,7 @@ from typing import Any, NamedTuple
 from livehist.errors import InvalidRequestError
 from livehist.shipping.artifact import ExpectedImport
 from livehist.shipping.filled_histograms import AnalysisWithFilledHistograms
-from livehist.shipping.module_variables import (
-    Variable,
-)
+from livehist.shipping.module_variables import Variable
 from livehist.shipping.random_state import GENERATOR_TYPES
 from livehist.shipping.set_literals import SetLayout
 from livehist.shipping.value_digests import compute_digest

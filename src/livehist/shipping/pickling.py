@@ -7,7 +7,6 @@ import gc
 import importlib
 import inspect
 import io
-import operator
 import os
 import pickle
 import random
@@ -15,13 +14,13 @@ import re
 import sys
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from contextvars import Context, ContextVar
 from importlib.machinery import SourceFileLoader
 from pathlib import PosixPath
 from types import CodeType, FunctionType, ModuleType
-from typing import Any, BinaryIO
+from typing import Any
 
 import cloudpickle
 import numpy as np
@@ -32,8 +31,7 @@ from cloudpickle.cloudpickle import (
     dynamic_subimport,
 )
 
-from livehist.migrations.shipping import translate_name
-from livehist.model.ordered_sets import build_ordered_set, rebuild_set_subclass
+from livehist.model.ordered_sets import rebuild_set_subclass
 from livehist.shipping import numba_objects
 from livehist.shipping.aliases import SCALAR_TYPES
 from livehist.shipping.bytecode import iter_code_objects, list_code_names, list_instructions
@@ -42,8 +40,6 @@ from livehist.shipping.instance_attributes import get_defined_attribute, reduce_
 from livehist.shipping.local_modules import is_local_module, is_local_path
 from livehist.shipping.output_devices import get_stream_names
 from livehist.shipping.pieces import MIN_BUFFER_BYTES, MIN_PAYLOAD_BYTES, Segment, divide_pickle
-from livehist.shipping.set_literals import SetLayout, build_constant
-from livehist.shipping.set_restoration import restore_set
 from livehist.shipping.withheld_values import add_placeholders
 
 CachedFunction: Any = type(functools.cache(len))
@@ -418,56 +414,3 @@ def pickle_or_omit(value: Any, max_bytes: int = sys.maxsize, reductions: Mapping
         return AnalysisPickler(reductions, max_bytes=max_bytes).dump_bytes(value)
     except Exception:
         return b""
-
-
-class AnalysisUnpickler(pickle.Unpickler):
-    """`replaced_classes` has the module and name of each class that replaces a pickled one.
-
-    `set_orders` is from `list_set_orders`, and `layouts` from `read_pickled_layouts`.
-    """
-
-    def __init__(
-        self,
-        data: bytes | BinaryIO,
-        replaced_classes: Mapping[tuple[str, str], tuple[str, str]] = {},
-        set_orders: Mapping[int, list[int]] = {},
-        layouts: Mapping[int, SetLayout] = {},
-        buffers: Iterable[memoryview] = (),
-    ) -> None:
-        super().__init__(io.BytesIO(data) if isinstance(data, bytes) else data, buffers=buffers)
-        self._replaced_classes, self._set_orders, self._layouts = replaced_classes, set_orders, layouts
-        self._sets: dict[int, Any] = {}  # By the ID of the pickled members.
-        self._filled_ids: set[int] = set()
-        self._unchecked_sets: dict[int, tuple[list[Any], bool]] = {}  # The members, and whether their order counts.
-
-    def load(self) -> Any:
-        """Also repair the sets that were built in a cycle, where a member's class may still lack its `__hash__`."""
-        values = [super().load()]  # `restore_set` replaces an item of a list, but no local variable.
-        while self._unchecked_sets:
-            key, (members, is_ordered) = self._unchecked_sets.popitem()
-            if set(map(id, value := self._sets[key])) == set(map(id, members)):  # No `__setstate__` has modified it.
-                has_order = not is_ordered or all(map(operator.is_, value, members))
-                if not (has_order and all(map(value.__contains__, members))):
-                    self._sets[key] = restore_set(value, members)
-        return values[0]
-
-    def find_class(self, module_name: str, name: str) -> Any:
-        return super().find_class(*self._replaced_classes.get((module_name, name)) or translate_name(module_name, name))
-
-    def persistent_load(self, identifier: tuple[Any, ...]) -> object:
-        set_type, items, *numbers = identifier  # Format version 4 has added the index, and 5 the count of members.
-        if numbers[1:] and len(items) < numbers[1]:  # A member refers to the set, which is filled after the last one.
-            return self._sets.setdefault(id(items), set())
-        order = self._set_orders.get(numbers[0]) if numbers else None
-        if id(items) not in self._filled_ids:
-            self._filled_ids.add(id(items))
-            members = [items[index] for index in order] if order else list(items)
-            if id(items) in self._sets:
-                self._sets[id(items)].update(members)
-            elif numbers and numbers[0] in self._layouts:
-                self._sets[id(items)] = build_constant(members, self._layouts[numbers[0]])
-            else:
-                self._sets[id(items)] = set_type(members) if order is None else build_ordered_set(set_type, members)
-            if numbers[1:] and not all(map(is_plain_member, members)):
-                self._unchecked_sets[id(items)] = members, order is not None
-        return self._sets[id(items)]

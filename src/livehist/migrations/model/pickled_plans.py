@@ -6,9 +6,7 @@ from typing import Any
 import numpy as np
 from pyroaring import BitMap
 
-from livehist.model.file_table import (
-    FileTable,
-)
+from livehist.model.file_table import FileTable
 from livehist.model.partitions import PartitionTypes
 from livehist.model.plan_rows import HAS_MOMENTS, DatasetProperties
 
