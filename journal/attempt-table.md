@@ -16,7 +16,7 @@ the leader. They counted failures in ten containers of seven shapes. `Availabili
 `control/attempts.py` has the counts, the choice of the least recently failed node, "untried" and "all have failed", and the
 backoff's limits. A policy keeps its thresholds. `FailedChunks` has taken the leader's policy out of `Availability`.
 
-The source is 100 lines longer: the table has 72, and the rest is the new class's interface. The gain is one vocabulary, not size.
+The source is 100 lines longer: the table has 76, and the rest is the new class's interface. The gain is one vocabulary, not size.
 
 ## What stays apart
 
@@ -26,4 +26,4 @@ The source is 100 lines longer: the table has 72, and the rest is the new class'
 
 ## Check
 
-In 399 simulator seeds, the digest of every message's time and content is the same before and after.
+In 500 simulator seeds, the digest of every message's time and content is the same before and after.
