@@ -35,10 +35,10 @@ from livehist.shipping.withheld_values import WithheldValue
 _Expectations = Mapping[Variable, ExpectedVariable]
 
 _MISSING = object()
-_COMPILATION_ADVICE = (
+_COMPILATION_HINT = (
     "pass it as an argument, or let the first call compile the function; or send its variable with environment="
 )
-_PTRACE_ADVICE = (
+_PTRACE_HINT = (
     "and may depend on the order of a set or on hash(). Those differ from the client's, since a worker of this cluster "
     "forbids ptrace. Start the client with PYTHONHASHSEED=0; or replace sets by sorted lists, and compute values that "
     "describe the machine inside a function."
@@ -99,7 +99,7 @@ class ImportCheck:
             assign_constants(module_name, literals)
             self.check_compiled_functions(keys)
 
-    def check_compiled_functions(self, keys: Mapping[Any, int | None], step: str = _COMPILATION_ADVICE) -> None:
+    def check_compiled_functions(self, keys: Mapping[Any, int | None], step: str = _COMPILATION_HINT) -> None:
         """Refuse if numba has frozen a value that was replaced since `compute_current_keys` returned `keys`."""
         for function, key in compute_current_keys().items() if keys else ():
             if key != keys.get(function, key):
@@ -108,7 +108,7 @@ class ImportCheck:
     def check_hash_independence(self, subject: str) -> None:
         """Refuse to give `subject` the client's value if the code could combine it with a set of another order."""
         if self._has_other_secret and self._expected.iterated_set is not None:
-            self._guard.refuse_analysis(f"{subject} has another value on the worker, {_PTRACE_ADVICE}")
+            self._guard.refuse_analysis(f"{subject} has another value on the worker, {_PTRACE_HINT}")
 
     def get_replacement(self, value: Any) -> Any:
         return self._replacements.get(id(value), (value, value))[1]
@@ -143,7 +143,7 @@ class ImportCheck:
         for variable in unchecked:
             needs_summary = self._has_other_secret and expectations[variable].library_name is None
             if needs_summary and not self.has_summary(self._values[variable], expectations[variable].summary):
-                raise AnalysisRefusedError(f"{variable} has another value on the worker, {_PTRACE_ADVICE}")
+                raise AnalysisRefusedError(f"{variable} has another value on the worker, {_PTRACE_HINT}")
             if not self._is_equivalent(variable, self._values[variable], expectations[variable], has_changes):
                 if expectations[variable].is_named:
                     raise self.build_refusal(str(variable))
@@ -236,8 +236,8 @@ class ImportCheck:
             for name in self._guard.missing_packages
         ]
         steps += [f"the worker lacks {path}: ship it with files=" for path in self._guard.missing_paths]
-        advice = "; ".join(steps) or step
+        hint = "; ".join(steps) or step
         return AnalysisRefusedError(
             f"{subject} has another value on the worker than in the client, whose value cannot be sent in its place."
-            f" To make them equal: {advice}."
+            f" To make them equal: {hint}."
         )

@@ -268,7 +268,7 @@ class Catalog:
         )
         return max(time.time(), math.nextafter(max(earlier_times, default=0.0), math.inf))
 
-    async def remember_roots(self, names: Iterable[str]) -> None:
+    async def save_roots(self, names: Iterable[str]) -> None:
         """Persist the new items of `names`. A registration fails while a remembered storage root is unreachable."""
         new_names = sorted(set(itertools.filterfalse(is_derived_root, names)) - self.known_roots)
         self.known_roots.update(new_names)

@@ -31,7 +31,7 @@ from livehist.transport.interface import Response
 FORWARDING_VARIABLE = "LIVEHIST_FORWARD_CREDENTIALS"
 POLL_INTERVAL_SECONDS = 1.0
 RESEND_INTERVAL_SECONDS = 5.0  # All masters may have restarted.
-INQUIRY_INTERVAL_SECONDS = 10.0  # For a cluster that needs no credential.
+IDLE_POLL_INTERVAL_SECONDS = 10.0  # For a cluster that needs no credential.
 
 _READING_TYPES = (
     messages.CheckFiles,
@@ -153,4 +153,4 @@ class ForwardingConnection(LeaderConnection):
                     if credential != previous or time.monotonic() >= self._sent_at + RESEND_INTERVAL_SECONDS:
                         replaces = bool(previous) and credential != previous
                         self._send_credential(ForwardCredential(credential, replaces=replaces), math.inf)
-            self._closed.wait(INQUIRY_INTERVAL_SECONDS if self._is_needed is False else POLL_INTERVAL_SECONDS)
+            self._closed.wait(IDLE_POLL_INTERVAL_SECONDS if self._is_needed is False else POLL_INTERVAL_SECONDS)

@@ -18,7 +18,7 @@ CALL_TIMEOUT_SECONDS = 5.0
 MIN_REFRESH_SECONDS, MAX_REFRESH_SECONDS = 0.5, 20.0
 EXPIRY_MARGIN_SECONDS = 2.0  # A request may reach the storage this much later.
 RETENTION_SECONDS = 60.0  # After the last read.
-_REMEMBERED_SCOPE_COUNT = 1024
+_MAX_CACHED_SCOPE_COUNT = 1024
 
 
 @dataclass
@@ -27,7 +27,7 @@ class _Entry:
     valid_until: float = -math.inf  # The Unix time at which a part that was valid at the last fetch expires.
     refresh_at: float = -math.inf
     refresh: asyncio.Task[None] | None = None
-    first_fetches: LRUCache[str, asyncio.Task[None]] = field(default_factory=lambda: LRUCache(_REMEMBERED_SCOPE_COUNT))
+    first_fetches: LRUCache[str, asyncio.Task[None]] = field(default_factory=lambda: LRUCache(_MAX_CACHED_SCOPE_COUNT))
 
 
 class CredentialCache:

@@ -19,7 +19,7 @@ from livehist.transport.interface import Network
 
 CALL_TIMEOUT_SECONDS = 5.0
 MAX_CONCURRENT_CALLS = 4
-_REMEMBERED_FILE_COUNT = 100_000
+_MAX_CACHED_FILE_COUNT = 100_000
 
 
 def _open_store(root: StorageRoot, name: str, tree: str) -> IndexStore:
@@ -42,7 +42,7 @@ class IndexMirror:
         self._network = network
         self._get_parent_address = get_parent_address
         self._permits = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
-        self._fetches = LRUCache[tuple[str, str, bytes], asyncio.Task[None]](_REMEMBERED_FILE_COUNT)
+        self._fetches = LRUCache[tuple[str, str, bytes], asyncio.Task[None]](_MAX_CACHED_FILE_COUNT)
 
     async def fetch_indexes(self, chunks: Iterable[Chunk]) -> None:
         """Ask for each file's index once. After a failure, the worker builds its own."""

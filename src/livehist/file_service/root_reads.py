@@ -38,7 +38,7 @@ from livehist.system import hung_paths
 from livehist.transport.handover import ExternalPayload, Handover
 from livehist.transport.interface import Reply
 
-MAX_REMEMBERED_STAMPS = 8192
+MAX_CACHED_STAMP_COUNT = 8192
 
 _NO_INDEX = b"".join(pack_buffers([b""]))
 
@@ -69,7 +69,7 @@ class RootReads:
         self._index_requests = index_requests
         self._column_cache = column_cache
         self._user_processes = user_processes
-        self._stamps = LRUCache[tuple[str, bytes], bytes](MAX_REMEMBERED_STAMPS)  # Of the last read paths.
+        self._stamps = LRUCache[tuple[str, bytes], bytes](MAX_CACHED_STAMP_COUNT)  # Of the last read paths.
 
     async def serve_read(self, message: FileRead, payload: Buffer) -> Reply:
         hung_paths.check_path(join_location(self._root.location, message.file.name))

@@ -245,9 +245,11 @@ class Availability:
         local_by_site, excluded_by_site = {}, {}
         for name in working_sites:
             exclusions = {replica: by_site[name] for replica, by_site in excluded.items() if by_site[name]}
-            usable_here = _subtract_chunks(usable, exclusions)
-            local_by_site[name] = self._unite_chunks(usable_here, replicas_by_site[name])
-            excluded_by_site[name] = readable - (self._unite_chunks(usable_here, reachable) if exclusions else readable)
+            usable_at_site = _subtract_chunks(usable, exclusions)
+            local_by_site[name] = self._unite_chunks(usable_at_site, replicas_by_site[name])
+            excluded_by_site[name] = readable - (
+                self._unite_chunks(usable_at_site, reachable) if exclusions else readable
+            )
         self.readable = (self.readable - chunks) | readable
         if chunks is self._plan.all_chunks:
             self.usable_by_replica, self.local_by_site, self.excluded_by_site = usable, local_by_site, excluded_by_site

@@ -366,7 +366,7 @@ class Leader:
         sites = machine.children.values()
         member_changes = machine.take_member_changes()
         if roots := [root for change in member_changes if change.current for root in change.current.roots]:
-            self.tasks.spawn(self.catalog.remember_roots(roots))
+            self.tasks.spawn(self.catalog.save_roots(roots))
         busy_slot_count = sum(site.report.busy_slot_count for site in sites)
         in_flight_bytes = sum(schedule.count_in_flight_bytes(now) for schedule in schedules.values())
         metrics.record_capacity(len(sites), machine.slot_count, busy_slot_count, in_flight_bytes)

@@ -35,7 +35,7 @@ from livehist.scheduling.history import CostHistory
 from livehist.scheduling.planner import Planner, build_candidate
 from livehist.scheduling.priorities import Priorities
 from livehist.scheduling.replicas import BalancingBudget
-from livehist.scheduling.root_rotation import RootRotation, is_crowded
+from livehist.scheduling.root_rotation import RootRotation, has_many_users
 from livehist.scheduling.transfer_cost import combine_read_times
 
 ADOPTION_SECONDS = 1.5  # A new leader waits this long for the reports of every site before it grants chunks.
@@ -412,7 +412,7 @@ class MasterMachine(Parent[ClusterJob]):
             select_grant(job, site.name, availability.local_by_site, readable, count),
             job.compute_assignable(site.name) & local,
         )
-        is_concentrated = is_crowded(site, len(self._job_counts)) and not stored.issubset(chunks)
+        is_concentrated = has_many_users(site, len(self._job_counts)) and not stored.issubset(chunks)
         if is_concentrated and (local_count := chunks.intersection_cardinality(local)):
             self._end_finished_turns(job)
             rotation = self._rotations[site.name]

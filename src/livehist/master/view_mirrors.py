@@ -66,9 +66,11 @@ class MirrorWriter:
     async def ensure_copy(self, view: MirroredView, content: Buffer, address: str) -> bool:
         """Count a request for `view`, and return whether the master at `address` should send its content."""
         view.request_count += 1
-        is_popular = view.request_count > MIN_REQUEST_COUNT and get_time() < view.created_at + MAX_COPY_AGE_SECONDS
+        has_many_requests = (
+            view.request_count > MIN_REQUEST_COUNT and get_time() < view.created_at + MAX_COPY_AGE_SECONDS
+        )
         has_suitable_size = MIN_MIRRORED_BYTES <= len(content) <= MAX_MIRRORED_BYTES
-        if not (is_popular and has_suitable_size and address in self._follower_addresses):
+        if not (has_many_requests and has_suitable_size and address in self._follower_addresses):
             return False
         if address not in view.copies:
             view.copies[address] = asyncio.create_task(self._copy_content(view.key, content, address))

@@ -30,16 +30,16 @@ class TrustSender(Generic[M]):
     def __init__(self, network: Network) -> None:
         self.trust: M | None = None
         self._network = network
-        self._informed_incarnations = TTLCache[str, None](_MAX_CHILD_COUNT, RESEND_SECONDS, get_time)
+        self._notified_incarnations = TTLCache[str, None](_MAX_CHILD_COUNT, RESEND_SECONDS, get_time)
 
     def set_trust(self, trust: M) -> None:
         if trust != self.trust:
             self.trust = trust
-            self._informed_incarnations.clear()
+            self._notified_incarnations.clear()
 
     def answer_report(self, report: Report) -> None:
-        if self.trust is not None and report.incarnation not in self._informed_incarnations:
-            self._informed_incarnations[report.incarnation] = None
+        if self.trust is not None and report.incarnation not in self._notified_incarnations:
+            self._notified_incarnations[report.incarnation] = None
             self._network.send(report.address, self.trust)
 
 

@@ -40,7 +40,7 @@ async def call_source(network: Network, source: ShardTree, request: ShardRequest
 
 
 @contextlib.contextmanager
-def blame_worker(name: str, round_id: str) -> Iterator[None]:
+def wrap_shard_errors(name: str, round_id: str) -> Iterator[None]:
     """Raise `ShardError` for any failure that is not due to the outputs or to this node."""
     try:
         yield
@@ -57,7 +57,7 @@ async def fetch_shard(
     """Return once the first part has arrived from the worker `name`. The others follow in the background."""
 
     async def fetch_part(index: int) -> tuple[ShardSum, Part]:
-        with blame_worker(name, request.round_id):
+        with wrap_shard_errors(name, request.round_id):
             message, content = await send_request(replace(request, part_index=index))
             if message.failed_workers:
                 raise ShardError(message.failed_workers)

@@ -39,7 +39,7 @@ class Packet:
 class Run:
     """The chunks of one call of an executor, whose outputs it returns as one partial.
 
-    It last got its slot at `selected_at`, when the highest priority among the other jobs was `rival_priority`.
+    It last got its slot at `selected_at`, when the highest priority among the other jobs was `competing_priority`.
     It `is_stalled` while another node's answer to its read is late. Once it `is_storing` its derived files on other
     nodes, it counts as suspended, but needs no slot again.
     `set_chunks` derives `indexes`, `weight` and `cost`.
@@ -55,7 +55,7 @@ class Run:
     measured_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` was last measured.
     progress_seconds: float = 0.0  # The value of `active_seconds` when `cpu_seconds` last grew.
     selected_at: float = 0.0
-    rival_priority: float = 0.0
+    competing_priority: float = 0.0
     is_suspended: bool = False
     is_truncated: bool = False
     is_stalled: bool = False

@@ -15,12 +15,12 @@ from livehist.scheduling import constants
 from livehist.scheduling.job import PlannedJob
 
 MAX_PAIR_COUNT = 1000
-MIN_CROWDED_USER_COUNT = 5
+MIN_ROTATION_USER_COUNT = 5
 MAX_LEAD_PACKETS = 2  # Per worker. No chunk advances further in index order, so live views stay representative.
 
 
-def is_crowded(site: Child, user_count: int) -> bool:
-    max_user_count = max(MIN_CROWDED_USER_COUNT, MAX_PAIR_COUNT / max(1, site.capacity.active_worker_count))
+def has_many_users(site: Child, user_count: int) -> bool:
+    max_user_count = max(MIN_ROTATION_USER_COUNT, MAX_PAIR_COUNT / max(1, site.capacity.active_worker_count))
     return user_count > min(constants.SATURATED_JOB_COUNT, max_user_count)
 
 

@@ -251,13 +251,13 @@ class SlotScheduler:
         self.active_runs.remove(run)
         run.queue.active_run_count -= 1
 
-    def _activate_run(self, queue: ChunkQueue, rival_priority: float, now: float) -> None:
+    def _activate_run(self, queue: ChunkQueue, competing_priority: float, now: float) -> None:
         if run := queue.find_resumable_run():
             self._commands.append(ResumeRun(run))
         else:
             self._commands.append(StartRun(run := queue.cut_run(next(self._run_ids), self._slot_count, now)))
             self._prefetch_chunks(queue, run.packet)
-        run.is_suspended, run.selected_at, run.rival_priority = False, now, rival_priority
+        run.is_suspended, run.selected_at, run.competing_priority = False, now, competing_priority
         self.active_runs.append(run)
         queue.active_run_count += 1
 
@@ -292,7 +292,7 @@ def _is_preemptible(run: Run, waiting_priority: float, now: float) -> bool:
     seconds, queue = now - run.selected_at, run.queue
     if waiting_priority > constants.SHORT_JOB_PRIORITY:
         if waiting_priority > constants.PREEMPTION_RATIO * queue.priority:
-            has_arrived = waiting_priority > constants.PREEMPTION_RATIO * run.rival_priority
+            has_arrived = waiting_priority > constants.PREEMPTION_RATIO * run.competing_priority
             return has_arrived or seconds > 2 * constants.RUN_SECONDS
         if not queue.estimator.has_samples and seconds > constants.RUN_SECONDS + run.estimate_seconds():
             return True

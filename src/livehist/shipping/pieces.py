@@ -22,7 +22,7 @@ HASHING_THREAD_COUNT = 4
 
 Segment = tuple[int, int, int]  # The index of a piece, and a range of its bytes.
 
-_MAX_REMEMBERED_DIGEST_COUNT = 10_000
+_MAX_CACHED_DIGEST_COUNT = 10_000
 _digest_by_checksum: dict[bytes, str] = {}  # SHA-256 takes five times as long as the checksum.
 
 
@@ -34,7 +34,7 @@ def compute_digests(pieces: Sequence[Buffer]) -> list[str]:
             digest = _digest_by_checksum[checksum] = hashlib.sha256(piece).hexdigest()
         return digest
 
-    if len(_digest_by_checksum) > _MAX_REMEMBERED_DIGEST_COUNT:
+    if len(_digest_by_checksum) > _MAX_CACHED_DIGEST_COUNT:
         _digest_by_checksum.clear()
     if sum(map(len, pieces)) <= PIECE_BYTES:
         return list(map(compute_digest, pieces))

@@ -225,7 +225,7 @@ def _repeat_import(request: _Request, client: ClientValues, directory: str) -> C
         return _Failure("the import crashed", "")
 
 
-def _can_import_again(package: str) -> bool:
+def _can_reimport(package: str) -> bool:
     """Return whether `package` is an installed one in pure Python that the last child took from the client."""
     modules = [module for name, module in sys.modules.copy().items() if name.partition(".")[0] == package]
     paths = [path for module in modules if (path := getattr(module, "__file__", None))]
@@ -244,7 +244,7 @@ def _run_comparison(request: _Request, files: BundleFiles, client: ClientValues)
             else:  # `FileProtection` redirects a write to it.
                 path.symlink_to(files.paths[relative_path].absolute())
         arguments = request, client, os.path.realpath(directory)
-        while isinstance(result := _repeat_import(*arguments), _Failure) and _can_import_again(result.package):
+        while isinstance(result := _repeat_import(*arguments), _Failure) and _can_reimport(result.package):
             _stateful_packages.add(result.package)
     if isinstance(result, _Failure):
         raise InvalidRequestError(

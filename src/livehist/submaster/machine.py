@@ -325,7 +325,7 @@ class SubmasterMachine:
             job_report = job_reports[job_id] = self._build_job_report(job_id, self._outboxes[job_id], now)
             self._reported_queue_lengths.pop(job_id, None)
             self._turn_report_times.pop(job_id, None)
-            if not _is_dormant(job_report):
+            if not _is_inactive(job_report):
                 self._track_job(job_id, len(job_report.working), now)
         self._unreported_job_ids = {}
         other_job_ids = self._outboxes.keys() - job_reports.keys()
@@ -366,7 +366,7 @@ class SubmasterMachine:
         return job_report
 
 
-def _is_dormant(job_report: JobReport) -> bool:
+def _is_inactive(job_report: JobReport) -> bool:
     """Return whether the report stays as it is until the job's next grant or event."""
     has_chunks = job_report.working or job_report.finished or job_report.is_sending or job_report.has_log_error
     backlog = job_report.backlog

@@ -9,7 +9,7 @@ from livehist import metrics
 from livehist.errors import LivehistError
 from livehist.merging.handles import EncodedPartial, IncompletePartial, PartialHandle
 from livehist.merging.interface import PartialLostError
-from livehist.merging.shard_transfer import ShardError, blame_worker, call_source, fetch_shard
+from livehist.merging.shard_transfer import ShardError, call_source, fetch_shard, wrap_shard_errors
 from livehist.merging.store import ResultStore, wait_until_complete
 from livehist.model.node_messages import ShardTree, SumShard
 from livehist.outputs.shards import join_shards
@@ -38,7 +38,7 @@ async def perform_round(
         try:
             sums.append(shard := await fetch_shard(tree.name, request, call_root))
             logger.debug("round %s: received the sum of shard %d from %s", round_.id, index, tree.name)
-            with blame_worker(tree.name, round_.id):
+            with wrap_shard_errors(tree.name, round_.id):
                 return await results.open_partial(round_.job_id, shard, round_.partial_bytes)
         except ShardError as error:  # The other shards are awaited, so that one round identifies all such workers.
             return error

@@ -24,7 +24,7 @@ from livehist.web.protocol import Topic
 from livehist.web.query_feed import QueryFeed
 
 MAX_COMMAND_BYTES = 1 << 26  # The scene of a PDF file can be large.
-MAX_REMEMBERED_QUERY_COUNT = 32
+MAX_CACHED_QUERY_COUNT = 32
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 RELOAD_TIMEOUT_SECONDS = 2.0
 SECURITY_HEADERS = {
@@ -50,7 +50,7 @@ class WebServer:
         self._port = port
         self._token = secrets.token_hex(16)
         self._stop_requested = asyncio.Event()
-        self._shown_plots_by_query: LRUCache[str, dict[str, Plot]] = LRUCache(MAX_REMEMBERED_QUERY_COUNT)
+        self._shown_plots_by_query: LRUCache[str, dict[str, Plot]] = LRUCache(MAX_CACHED_QUERY_COUNT)
         self.page_count = 0
 
     def __enter__(self) -> Self:

@@ -12,7 +12,7 @@ from livehist.model.node_messages import LocateSubmaster, SubmasterAddress
 from livehist.transport.interface import Network
 from livehist.worker.server import WorkerServer
 
-FIRST_INQUIRY_SECONDS, MAX_INQUIRY_SECONDS = 1.0, 30.0
+FIRST_PROBE_SECONDS, MAX_PROBE_SECONDS = 1.0, 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -32,12 +32,12 @@ async def follow_submaster(
 
     `first_address` may be an alias of the one that the leader knows, so the worker tries the two in turn.
     """
-    address, delay = first_address, FIRST_INQUIRY_SECONDS
+    address, delay = first_address, FIRST_PROBE_SECONDS
     while True:
         was_at_home = server.is_at_home()
         await asyncio.sleep(delay if was_at_home else random.uniform(delay, 1.5 * delay))
         if was_at_home or server.is_at_home():
-            delay = FIRST_INQUIRY_SECONDS
+            delay = FIRST_PROBE_SECONDS
             continue
         located = await locate_submaster() or SubmasterAddress(None)
         server.add_fallback_addresses(located.other_addresses)
@@ -45,4 +45,4 @@ async def follow_submaster(
         if next_address and next_address != address and not server.is_at_home():
             logger.info("trying the sub-master of this site at %s", next_address)
             server.set_home_address(address := next_address)
-        delay = min(2 * delay, MAX_INQUIRY_SECONDS)
+        delay = min(2 * delay, MAX_PROBE_SECONDS)

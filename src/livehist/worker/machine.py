@@ -154,7 +154,9 @@ class WorkerMachine:
         # Runs share a report until the worker needs a packet.
         self._has_deferred_report = True
         is_large = queue.estimator.partial_bytes >= SMALL_PARTIAL_BYTES
-        self._is_report_due |= is_large or not (is_complete and (queue.has_chunks or self._may_end_quietly(queue)))
+        self._is_report_due |= is_large or not (
+            is_complete and (queue.has_chunks or self._may_end_without_report(queue))
+        )
 
     def divide_chunk(self, run: Run, division: ChunkDivision, unstarted: BitMap, events: JobEvents) -> None:
         """Call this before `finish_run` for a run that has ended at a chunk that is too large for one call."""
@@ -224,7 +226,7 @@ class WorkerMachine:
         report.partials = self.outputs.encode_attachments(attachable_reports)
         return report
 
-    def _may_end_quietly(self, queue: ChunkQueue) -> bool:
+    def _may_end_without_report(self, queue: ChunkQueue) -> bool:
         """A report covers every job, so among several, a long job's last run waits for the next periodic one."""
         return queue.priority < LONG_JOB_PRIORITY and sum(bool(item.queued) for item in self._queues.values()) > 1
 

@@ -14,10 +14,10 @@ from livehist.merging.handles import EncodedPartial, PartialHandle
 from livehist.merging.shard_transfer import (
     ShardError,
     ShardResponse,
-    blame_worker,
     call_source,
     fetch_shard,
     supply_part,
+    wrap_shard_errors,
 )
 from livehist.merging.store import ResultStore, choose_part_bytes
 from livehist.merging.transfer import deliver_partial
@@ -134,7 +134,7 @@ class OutputServer:
                 shard = await self._fetch_shard(request, source)
                 logger.debug("round %s: received shard %d from %s", request.round_id, request.index, source.name)
                 async with lock:
-                    with blame_worker(source.name, request.round_id):
+                    with wrap_shard_errors(source.name, request.round_id):
                         totals[:] = [await self._results.merge(request.job_id, [*totals, shard])]
                 byte_counts.append(shard.estimate_bytes())
                 estimates.append(shard.byte_count)

@@ -342,7 +342,7 @@ async def test_new_leader_requires_every_site_and_remembered_root():
     for root in ("eos", "disk"):
         cluster.add_root("cern", root, file_count=1)
     await cluster.start_leader()
-    await cluster.catalog.remember_roots(["eos", "disk"])
+    await cluster.catalog.save_roots(["eos", "disk"])
     await cluster.register_dataset()
     del cluster.servers_by_site["cern"]["disk"]
     await cluster.start_leader()

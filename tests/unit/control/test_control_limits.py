@@ -111,11 +111,11 @@ def test_texts_of_unacknowledged_events_are_bounded_and_no_failure_is_lost():
 
 
 def test_child_that_receives_no_directive_loses_its_chunks():
-    machine, _, (deaf, other) = start_job(["ab"] * 2)
-    assert deaf.assigned
+    machine, _, (unresponsive, other) = start_job(["ab"] * 2)
+    assert unresponsive.assigned
     for step in range(1, int(4 * ACKNOWLEDGEMENT_TIMEOUT_SECONDS) + 8):
         now = step / 4
-        machine.receive_report(deaf.uplink.build_report({"job": JobReport(deaf.assigned)}, 0, now), now)
+        machine.receive_report(unresponsive.uplink.build_report({"job": JobReport(unresponsive.assigned)}, 0, now), now)
         machine.tick(now)
         other.send_report(JobReport(other.assigned.copy()), now)
     assert (list(machine.children), other.assigned) == (["b"], BitMap([0, 1]))

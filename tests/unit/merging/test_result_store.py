@@ -102,9 +102,9 @@ def test_overlap_and_false_coverage_are_refused(store, length):
         encoded = create_encoded(length, 0)
         with pytest.raises(OverlapError):
             await store.merge("query", [encoded, encoded])
-        disguised = EncodedPartial(replace(encoded.summary, coverage=BitMap([1])), encoded.parts)
+        mislabeled = EncodedPartial(replace(encoded.summary, coverage=BitMap([1])), encoded.parts)
         with pytest.raises(ProtocolError, match="coverage"):
-            await store.merge("query", [encoded, disguised])
+            await store.merge("query", [encoded, mislabeled])
 
     asyncio.run(run())
 

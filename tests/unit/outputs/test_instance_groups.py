@@ -25,7 +25,7 @@ def create_histogram(*values):
     return hist.Hist.new.Reg(1000, 0, 10, name="x").Weight().fill(values)
 
 
-def swallow_error(left, right):
+def suppress_error(left, right):
     with contextlib.suppress(Exception):
         if left.sum() > 5:
             return left
@@ -42,7 +42,7 @@ ADDITIONS = {
     "saturating": lambda left, right: np.minimum(left + right, 50),
     "concatenating": lambda left, right: np.concatenate([left, right]),
     "by class": lambda left, right: right if isinstance(left, np.ndarray) else left + right,
-    "swallowed error": swallow_error,
+    "swallowed error": suppress_error,
 }
 
 

@@ -111,9 +111,9 @@ def test_user_who_needs_few_slots_gets_them_and_gives_the_others_no_lead():
     cluster = FakeCluster()
     wide, narrow = cluster.add_job("alice"), cluster.add_job("bob", cluster_seconds=1.0, worker_count=1)
     assert cluster.measure_shares(50)[narrow] == pytest.approx(0.25, abs=0.03)
-    newcomer = cluster.add_job("carol")
+    new_job = cluster.add_job("carol")
     shares = cluster.measure_shares(10)
-    assert shares[wide] == pytest.approx(shares[newcomer], abs=0.03)
+    assert shares[wide] == pytest.approx(shares[new_job], abs=0.03)
 
 
 @pytest.mark.parametrize("user", ["alice", "bob", "carol"])

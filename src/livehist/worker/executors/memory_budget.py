@@ -50,8 +50,8 @@ class MemoryBudget:
                 needed_bytes := min(max_bytes, needed_bytes + max(0, item.expected_bytes - item.used_bytes))
             ) == max_bytes:
                 break
-        has_ample_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
-        while not (has_ample_memory or self._free_memory(needed_bytes)):
+        has_sufficient_memory = self._timer is not None and self._checked_headroom > self._slot_count * needed_bytes
+        while not (has_sufficient_memory or self._free_memory(needed_bytes)):
             if not self._reclaim_share(reservation):
                 return False
         return True

@@ -47,7 +47,7 @@ def _build_division(chunk: Chunk, depth: int, predicted_seconds: float) -> Chunk
     return ChunkDivision(chunk.index, depth, predicted_seconds) if depth else None
 
 
-def _may_repay_timing(forecast: RunForecast, call_seconds: float) -> bool:
+def _may_amortize_timing(forecast: RunForecast, call_seconds: float) -> bool:
     """Call times have a heavy tail, so a call that is late is assumed to have just begun."""
     is_late = call_seconds > 2 * forecast.chunk_seconds
     seconds = MIN_PREDICTION_FACTOR * call_seconds if is_late else forecast.chunk_seconds
@@ -136,7 +136,7 @@ class SlowChunks:
 
     def _is_worth_early_timing(self, forecast: RunForecast, chunk: Chunk, call_seconds: float) -> bool:
         is_long = not call_seconds and forecast.chunk_seconds >= MIN_DIVIDED_SECONDS
-        if not (self._shortens_calls and (is_long or _may_repay_timing(forecast, call_seconds))):
+        if not (self._shortens_calls and (is_long or _may_amortize_timing(forecast, call_seconds))):
             return False
         futile_at = self._futile_times.get(self._user, -math.inf)
         return get_time() > futile_at + FUTILE_TIMING_SECONDS and chunk.count_possible_halvings() > 0

@@ -16,7 +16,7 @@ from livehist.worker.root_directory import RootDirectory
 
 AVOIDANCE_SECONDS = 30.0  # After a failure, a replica is the last choice at its site for this long.
 MAX_FAILED_REPLICAS = 1024
-MAX_REMEMBERED_FILES = 16_384
+MAX_CACHED_FILE_COUNT = 16_384
 
 
 class FriendReader:
@@ -27,8 +27,8 @@ class FriendReader:
         self._own_roots = own_roots
         self._directory = directory
         self._failed_replicas = TTLCache[str, None](MAX_FAILED_REPLICAS, AVOIDANCE_SECONDS)
-        self._last_replica_by_name = LRUCache[str, str](MAX_REMEMBERED_FILES)
-        self._suspect_replicas_by_name = LRUCache[str, list[str]](MAX_REMEMBERED_FILES)  # The least recent first.
+        self._last_replica_by_name = LRUCache[str, str](MAX_CACHED_FILE_COUNT)
+        self._suspect_replicas_by_name = LRUCache[str, list[str]](MAX_CACHED_FILE_COUNT)  # The least recent first.
 
     def record_failures(self, spec: RunSpec, failures: Iterable[ChunkFailure]) -> None:
         """Only the executor verifies checksums, so the replicas that a failed chunk has read become the last choice."""

@@ -18,7 +18,7 @@ from livehist.transport.interface import Network
 # Each concurrent call needs a connection. Without a limit, a slow server spends all its time on TLS handshakes.
 MAX_CALLS_PER_SLOT = 2
 MAX_CHECKED_FILE_COUNT = 64  # Per call.
-MAX_REMEMBERED_FILE_COUNT = 256
+MAX_CACHED_FILE_COUNT = 256
 # A root is slow for a while after a read has taken this long, plus the time for its bytes.
 SLOW_READ_SECONDS, MIN_BYTES_PER_SECOND, SLOW_ROOT_SECONDS = 0.5, 50e6, 60.0
 
@@ -36,7 +36,7 @@ class ServedRoot:
             lambda: asyncio.Semaphore(MAX_CALLS_PER_SLOT * slot_count)
         )
         # When the last call began that has found a file unchanged, by its key in `CheckStamps`.
-        self._check_times = LRUCache[tuple[str, bytes], float](MAX_REMEMBERED_FILE_COUNT * slot_count)
+        self._check_times = LRUCache[tuple[str, bytes], float](MAX_CACHED_FILE_COUNT * slot_count)
         self._recent_keys: dict[tuple[str, bytes], None] = {}  # The most recently needed is last.
         self._check_lock = asyncio.Lock()
         self._supports_checks = True
@@ -47,7 +47,7 @@ class ServedRoot:
         return time.monotonic() < self._slow_until
 
     def record_read(self, file: FileRecord, byte_count: int, seconds: float) -> None:
-        self._remember_file(file)
+        self._record_file(file)
         if seconds > SLOW_READ_SECONDS + byte_count / MIN_BYTES_PER_SECOND:
             self._slow_until = time.monotonic() + SLOW_ROOT_SECONDS
 
@@ -56,7 +56,7 @@ class ServedRoot:
 
         One call also checks the root's other recent files, which the job is likely to need next.
         """
-        key = self._remember_file(file)
+        key = self._record_file(file)
         async with self._check_lock:
             if self._supports_checks and self._check_times.get(key, -math.inf) < since:
                 stale_keys = (item for item in reversed(self._recent_keys) if self._check_times.get(item, 0.0) < since)
@@ -67,7 +67,7 @@ class ServedRoot:
                 self._check_times.update(dict.fromkeys(itertools.compress(keys, results), started_at))
             return self._check_times.get(key, -math.inf) >= since
 
-    def _remember_file(self, file: FileRecord) -> tuple[str, bytes]:
+    def _record_file(self, file: FileRecord) -> tuple[str, bytes]:
         self._recent_keys.pop(key := (file.name, file.content_key), None)
         self._recent_keys[key] = None
         if len(self._recent_keys) > self._check_times.maxsize:

@@ -48,9 +48,9 @@ from livehist.worker.reads.shared_reads import ReadIntoBuffer
 
 PREFETCH_DEPTH = 4  # Chunks after the running one.
 MAX_PREFETCHES_PER_SLOT = 6  # Of all URLs, and of each served root and priority class.
-_REMEMBERED_ROOT_COUNT = 1024
-_REMEMBERED_PREFETCH_COUNT = 4096
-_REMEMBERED_TRANSCODING_COUNT = 16_384
+_MAX_CACHED_ROOT_COUNT = 1024
+_MAX_CACHED_PREFETCH_COUNT = 4096
+_MAX_CACHED_TRANSCODING_COUNT = 16_384
 _TRANSCODING_RETRY_SECONDS = 600.0  # The entries may have been evicted since.
 
 T = TypeVar("T")
@@ -125,18 +125,18 @@ class ReadService:
         # For URLs under no storage root. `run_local` hides nothing, and reads them with its user's credentials.
         self._url_readers = ReaderPool(slot_count, hidden_paths) if hidden_paths else self._readers
         self._max_prefetch_count = MAX_PREFETCHES_PER_SLOT * slot_count
-        self._served_roots = LRUCache[str, ServedRoot](_REMEMBERED_ROOT_COUNT)
+        self._served_roots = LRUCache[str, ServedRoot](_MAX_CACHED_ROOT_COUNT)
         self._prefetch_groups: dict[_PrefetchKey, Hashable] = {}
         self._prefetches: dict[_PrefetchKey, asyncio.Task[LivehistError | None]] = {}
-        self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
+        self._prefetched_names: LRUCache[_PrefetchKey, frozenset[str]] = LRUCache(_MAX_CACHED_PREFETCH_COUNT)
         self._attempted_transcodings: TTLCache[tuple[str, int], None] = TTLCache(
-            _REMEMBERED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
+            _MAX_CACHED_TRANSCODING_COUNT, _TRANSCODING_RETRY_SECONDS
         )
-        self._first_seen_times: LRUCache[str, float] = LRUCache(_REMEMBERED_PREFETCH_COUNT)  # By job ID.
+        self._first_seen_times: LRUCache[str, float] = LRUCache(_MAX_CACHED_PREFETCH_COUNT)  # By job ID.
         self._check_times: LRUCache[tuple[str, str], float] = LRUCache(
-            _REMEMBERED_PREFETCH_COUNT
+            _MAX_CACHED_PREFETCH_COUNT
         )  # By index key and user.
-        self._opened_files: LRUCache[tuple[Requester, str, str], None] = LRUCache(_REMEMBERED_PREFETCH_COUNT)
+        self._opened_files: LRUCache[tuple[Requester, str, str], None] = LRUCache(_MAX_CACHED_PREFETCH_COUNT)
         self._fetch_locks: WeakValueDictionary[Hashable, asyncio.Lock] = WeakValueDictionary()
 
     def start(self) -> None:
