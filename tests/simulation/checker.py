@@ -64,6 +64,7 @@ class QueryHistory:
         self.crash_counts = Counter()  # By (job ID, chunk index).
         self.chunk_start_count = 0
         self.read_failure_times = defaultdict(list)  # By (job ID, chunk index, replica).
+        self.failed_store_runs = defaultdict(list)  # By worker: their starts and ends, since its last outputs.
         self.is_expired = False
         self.volume_key = None  # While the query is archived.
 

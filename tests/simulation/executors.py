@@ -62,10 +62,14 @@ class SimulatedExecutors(TimedExecutors):
         self._sums.end_jobs(job_ids)
 
     def truncate_run(self, run_id):
-        """Sometimes the executor has already begun the first released chunk, which requires a valid lease."""
+        """Sometimes the executor has already begun the first released chunk, which requires a valid lease.
+
+        The worker then discards the result, so once the faults have ended, this must not happen to every run.
+        """
         chunks = list(self._runs[run_id].chunks) if run_id in self._runs else []
         released = super().truncate_run(run_id)
-        if released and released.min() % 3 == 0 and get_time() <= self._lease_deadline:
+        may_race = self._world.kernel.now < self._world.faults_end_at or run_id % 2 == 0
+        if may_race and released and released.min() % 3 == 0 and get_time() <= self._lease_deadline:
             self._runs[run_id].chunks.append(chunks[-len(released)])
             self._record_start(self._runs[run_id], chunks[-len(released)])
         return released
@@ -82,10 +86,16 @@ class SimulatedExecutors(TimedExecutors):
     async def compute_result(self, job, run, servers):
         with self._sums.use_executor(job) as executor:
             await executor.merge_sums()
+            started_at = self._world.kernel.now
+            failed_runs = self._checker.histories[job.query_id].failed_store_runs[self._host]
             try:
-                return executor.hold_outputs(await self._compute_outputs(job, run, servers), run.may_hold)
+                result = await self._compute_outputs(job, run, servers)
             except UnavailableError as error:  # A derived file could not be stored.
+                failed_runs.append((started_at, self._world.kernel.now))
                 return RunResult(printed_text=str(error))
+            if result.partial:
+                failed_runs.clear()
+            return executor.hold_outputs(result, run.may_hold)
 
     async def _compute_outputs(self, job, run, servers):
         run.job, run.begun_chunks = job, set()

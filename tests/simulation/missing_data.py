@@ -77,7 +77,11 @@ def is_unstartable(world, history, state):
     query, workers = history.query, world.list_hosts("worker")
     timeout = query.options.unavailable_timeout / (1 + world.scenario.max_clock_drift)
     if "cannot store a derived file" in state.info.error and world.kernel.now >= history.started_at + timeout:
-        others = [host for host in workers if not world.has_condition("full disk", host)]
+        others = [
+            host
+            for host in workers
+            if not (world.has_condition("full disk", host) or _has_failed_to_store(world, history, host, timeout))
+        ]
         return others != workers and all(was_detached(world, host, history.started_at) for host in others)
     return (
         "cannot start an executor" in state.info.error
@@ -86,6 +90,14 @@ def is_unstartable(world, history, state):
             host.name in query.unstartable_workers or was_detached(world, host, history.started_at) for host in workers
         )
     )
+
+
+def _has_failed_to_store(world, history, host, timeout):
+    """Return whether injected faults, such as those of its only peer, have failed all of its runs for `timeout`."""
+    runs = [(start, end) for start, end in history.failed_store_runs[host] if start >= history.started_at]
+    if not runs or any(start >= world.faults_end_at for start, _ in runs):
+        return False
+    return runs[-1][1] - runs[0][1] >= timeout
 
 
 def _is_current_failure(world, failed_at, timeout_at):
