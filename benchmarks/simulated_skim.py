@@ -4,7 +4,8 @@ Three masters, etcd and six sub-masters are real processes, behind emulated link
 production server, replication and reads of parts, with executors that sleep and stores in memory. A part lists its
 source files. Connections use TLS, except those between two workers, which would need too many cores.
 5% of the workers stop for good, among them all holders of some parts. Then the leader is killed, and a site is cut off.
-A second query reads every published file and checks the rows.
+With `--no-faults`, the leader is killed only after the publication, and small queries are timed. A last query reads
+every published file and checks the rows.
 """
 
 import argparse
@@ -72,7 +73,7 @@ from tests.simulation.timed_executors import TimedExecutors
 INPUT, SKIM = "input", "skim"
 ROWS_PER_PART = 100
 EMPTY_INDEX = IndexBuilder().build_index(b"", "Events")
-CUT_SECONDS = 20.0
+CUT_SECONDS = TRIAL_SECONDS = 20.0
 SILENCE_SECONDS = 30.0
 MIN_REPORTED_GAP_SECONDS = 3.0
 
@@ -403,6 +404,18 @@ def watch_skim(cluster, client, query, arguments):
         print(f", and afterwards {sum(cpu_seconds.values()) - running_cpu_seconds:.0f} s")
 
 
+def time_trials_after_failover(cluster, client):
+    """Print how long small queries take while a new leader takes its inventory of the stored skim."""
+    cluster.kill_node(find_leader(cluster, client).name)
+    end_times = [time.monotonic()]
+    while end_times[-1] < end_times[0] + TRIAL_SECONDS:
+        view = client.submit(len, SKIM, max_events=ROWS_PER_PART).result(60)
+        check_outputs(view.event_count, ROWS_PER_PART)
+        end_times.append(time.monotonic())
+    first, *others = (stop - start for start, stop in itertools.pairwise(end_times))
+    print(f"after the failover, a trial took {first:.1f} s, and the slowest of {len(others)} more {max(others):.1f} s")
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--workers", type=int, default=480)
@@ -438,6 +451,8 @@ def main():
             faults.result()
         repeated_count = sum(count for count, _ in command_workers().values()) - arguments.parts
         print(f"{repeated_count} chunks ran again; the skim has {client.get_dataset(SKIM).file_count} files")
+        if not arguments.faults:
+            time_trials_after_failover(cluster, client)
         view = client.submit(len, SKIM).result(arguments.timeout)
         check_outputs(view.event_count, arguments.parts * ROWS_PER_PART)
         names = (format_file_name(INPUT, index) for index in range(arguments.parts))

@@ -205,6 +205,7 @@ async def _assemble_worker(config: WorkerConfig, network: Network, resources: As
             execution_log=Path(config.execution_log) if config.execution_log else None,
         )
         pools.append(pool)
+        store.add_cache(Path(config.state_directory), pool.evict_cached_code)
         return pool
 
     if not pool_name:  # A pool worker scans little, and the scanner's imports would delay its first chunk.

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import errno
 import glob
 import os
 import shutil
 import tempfile
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import IO, Protocol
 
@@ -25,6 +27,8 @@ from livehist.model.files import FileRecord, StorageRoot
 from livehist.system.durable_files import create_directory, sync_path, write_private_file
 
 _STORE_VERSION = b"1\n"
+
+EvictCache = Callable[[], Awaitable[bool]]  # Deletes one cached item from the disk. It returns False if none is left.
 
 
 class Upload(Protocol):
@@ -88,7 +92,10 @@ def _discard_file_in_thread(file: IO[bytes]) -> None:
 class _DirectoryUpload:
     """Only threads touch the disk: if it hangs, the event loop must go on serving the node's other storage roots."""
 
-    def __init__(self, root: StorageRoot, directory: Path, usage: DiskUsage, user: str) -> None:
+    def __init__(
+        self, root: StorageRoot, directory: Path, usage: DiskUsage, user: str, evict_cache: EvictCache | None
+    ) -> None:
+        self._evict_cache = evict_cache
         self._file: IO[bytes] | None = None
         self._root = root
         self._directory = directory
@@ -104,7 +111,9 @@ class _DirectoryUpload:
                 _discard_file(self._file)
 
     async def append_block(self, block: Buffer) -> None:
-        await asyncio.to_thread(self._append_block, block)
+        while error := await asyncio.to_thread(self._append_block, block):
+            if not (self._evict_cache and await self._evict_cache()):
+                raise error
 
     async def has_content(self, file: FileRecord) -> bool:
         return await asyncio.to_thread(self._has_content, file)
@@ -117,10 +126,17 @@ class _DirectoryUpload:
             self._file = tempfile.NamedTemporaryFile(dir=self._directory)  # noqa: SIM115
         return self._file
 
-    def _append_block(self, block: Buffer) -> None:
+    def _append_block(self, block: Buffer) -> OSError | None:
+        """Return the error, and write nothing, if the block exceeds the user's share of the disk."""
         temporary_file = self._open_file()
-        self._usage.check_space(self._user, temporary_file.tell(), len(block))
+        try:
+            self._usage.check_space(self._user, temporary_file.tell(), len(block))
+        except OSError as error:
+            if error.errno != errno.EDQUOT:
+                raise
+            return error
         temporary_file.write(block)
+        return None
 
     def _has_content(self, file: FileRecord) -> bool:
         (temporary_file := self._open_file()).flush()
@@ -168,9 +184,15 @@ class DirectoryStore:
         for path in (self._files_directory, self._upload_directory, directory / "owners"):
             create_directory(path)
         self._usage = DiskUsage(self._files_directory, directory / "owners")
+        self._evict_cache: EvictCache | None = None
+
+    def add_cache(self, cache_directory: Path, evict_cache: EvictCache) -> None:
+        """Let uploads take the space of the cache in `cache_directory`, if that is on the same file system."""
+        if cache_directory.stat().st_dev == self._files_directory.stat().st_dev:
+            self._evict_cache = evict_cache
 
     def create_upload(self, user: str) -> Upload:
-        return _DirectoryUpload(self.root, self._upload_directory, self._usage, user)
+        return _DirectoryUpload(self.root, self._upload_directory, self._usage, user, self._evict_cache)
 
     async def list_files(self, query_id: str | None = None) -> list[str]:
         return await asyncio.to_thread(glob.glob, f"{query_id or '*'}/*", root_dir=self._files_directory)

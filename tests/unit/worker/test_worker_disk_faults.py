@@ -6,6 +6,8 @@ import shutil
 import pytest
 
 from livehist.executor.protocol import ANALYSIS_FILE, TEMPORARY_DIRECTORY
+from livehist.file_service import derived_usage
+from livehist.file_service.derived_store import DirectoryStore
 from livehist.model.queries import FailureKind
 from livehist.worker.executors import code_store
 from tests.unit.pool_fixtures import start_node
@@ -51,6 +53,27 @@ def test_code_of_ended_jobs_is_deleted_when_new_code_does_not_fit(node, monkeypa
     assert count_directories() == 3
     assert active_directory.exists()
     assert node.run_job(active_job).partial.outputs.to_user() == 40
+
+
+def test_code_of_ended_jobs_is_deleted_when_a_derived_file_does_not_fit(node, monkeypatch):
+    def count_directories():
+        return len(list(node.directory.glob(f"state/scratch/code/*/{ANALYSIS_FILE}")))
+
+    async def upload_block(byte_count):
+        await store.create_upload("user").append_block(bytes(byte_count))
+
+    for version in range(4):
+        job = node.build_job(lambda events, factor=version: factor * len(events), job_id=f"edit-{version}")
+        assert node.run_job(job).failures == []
+        node.runner.run(end_job(node.pool, f"edit-{version - 1}"))
+    monkeypatch.setattr(derived_usage, "measure_available_bytes", lambda _: 1000 * (4 - count_directories()))
+    (store := DirectoryStore("node", node.directory / "derived")).add_cache(node.directory, node.pool.evict_cached_code)
+    node.runner.run(upload_block(1000))
+    assert count_directories() == 2
+    with pytest.raises(OSError, match="cannot add 3,000 bytes"):
+        node.runner.run(upload_block(3000))
+    assert count_directories() == 1
+    assert node.run_job(job).partial.outputs.to_user() == 120
 
 
 async def end_job(pool, job_id):

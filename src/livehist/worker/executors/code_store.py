@@ -88,11 +88,16 @@ class CodeStore:
                     return
             except FileNotFoundError:  # The disk has been emptied.
                 return
-            keys_in_use = set(map(_omit_hash_secret, list_keys_in_use()))
-            unused_keys = [item for item, task in self._tasks.items() if _has_result(task) and item not in keys_in_use]
-            if not unused_keys:
+            if not await self.evict_oldest_directory(list_keys_in_use()):
                 return
-            await asyncio.to_thread(remove_directory, self._tasks.pop(unused_keys[0]).result().path)
+
+    async def evict_oldest_directory(self, keys_in_use: Iterable[CodeKey]) -> bool:
+        """Delete the least recently used directory. Return False if all are in use."""
+        used_keys = set(map(_omit_hash_secret, keys_in_use))
+        key = next((key for key, task in self._tasks.items() if _has_result(task) and key not in used_keys), None)
+        if key is not None:
+            await asyncio.to_thread(remove_directory, self._tasks.pop(key).result().path)
+        return key is not None
 
     def create_root(self) -> str:
         """Return the directory that contains all others."""

@@ -176,7 +176,7 @@ class ExecutorPool:
             defers_warm_up=defers_warm_up,
         )
         self._total_scratch_bytes = self._settings.scratch_limit_bytes * max(MIN_SCRATCH_SHARE_COUNT, slot_count)
-        code_store = CodeStore(code_root, fetch_artifacts)
+        code_store = self._code_store = CodeStore(code_root, fetch_artifacts)
         self._steps = StepStore(code_root / "steps")  # Hidden from executors, and deleted with the code.
         self._launcher = ExecutorLauncher(
             self._settings, code_store, environment_store, slot_count, trusted_users, template_hash_secret
@@ -293,6 +293,10 @@ class ExecutorPool:
             hung_paths.start_probe(location.location)
         result.failures += unreadable
         return result
+
+    async def evict_cached_code(self) -> bool:
+        """Delete one unused code directory, to free the disk. Return False if there is none."""
+        return await self._code_store.evict_oldest_directory(self._idle.list_code_keys())
 
     async def execute_located_run(
         self,
