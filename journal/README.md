@@ -138,6 +138,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [A takeover with a hung leader or many large results](takeover.md)
 - [Five masters](five-masters.md)
 - [Auditing a large skim](derived-audits.md)
+- [Bursts of TLS handshakes](handshake-bursts.md)
 - [Moving large payloads](bulk-transfer.md)
 - [Connections and bulk threads under load](transport-under-load.md)
 - [A whole cluster on one machine](local-cluster.md)

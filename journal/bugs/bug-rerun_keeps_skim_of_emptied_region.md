@@ -9,3 +9,5 @@
 - **No fix for the rest:** A rerun that writes no sibling looks like any other query. An analysis that raises without events, or that omits only the
   emptied skim conditionally, gives no evidence, and only the earlier safeguards apply.
 - **Test:** `tests/cluster/test_omitted_skims.py`, on a cluster and in `run_local`.
+- **Rejected later:** Refusing a rerun of the same function that returns no skim would refuse every script with a switch that turns its skim off, and every notebook that reuses the name.
+  Emptying the skims that the source names under a condition would destroy them in the same cases. Refusing each conditional `Snapshot` at its first run would fix it, and break the most common way to write one.
