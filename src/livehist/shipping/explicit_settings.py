@@ -3,8 +3,8 @@
 import ast
 import builtins
 import dis
+import itertools
 import random
-import re
 import sys
 import traceback
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
@@ -129,8 +129,9 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any], is_read: boo
 
 def _calls_local_variable(code: CodeType) -> bool:
     """`PUSH_NULL` precedes the callee up to Python 3.12, and follows it from 3.13 on."""
-    opnames = " ".join(item.opname for item in list_instructions(code))
-    return re.search(r"PUSH_NULL LOAD_(FAST|DEREF)|LOAD_(FAST|DEREF)\w* PUSH_NULL", opnames) is not None
+    opnames = [item.opname for item in list_instructions(code)]
+    pairs = itertools.pairwise(opnames if sys.version_info < (3, 13) else reversed(opnames))
+    return any(left == "PUSH_NULL" and ("LOAD_FAST" in right or right == "LOAD_DEREF") for left, right in pairs)
 
 
 class ScriptCalls:

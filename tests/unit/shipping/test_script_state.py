@@ -296,6 +296,7 @@ def test_setting_from_a_configuration_is_not_taken_for_that_of_a_trial_call(proj
 
 
 CONFIGURABLE_ANALYSIS = """
+    import json
     class Processor:
         def __init__(self, **options):
             self.scale = None
@@ -307,6 +308,8 @@ CONFIGURABLE_ANALYSIS = """
         __call__ = process
     def configure(target, options):
         for name, value in options.items(): setattr(target, name, value)
+    def load_options(target, path):
+        with open(path) as file: configure(target, json.load(file))
     def set_default_scale(target): setattr(target, "scale", 5)
     def run_trial(function): return function(range(7))
 """
@@ -314,7 +317,16 @@ CONFIGURABLE_ANALYSIS = """
 
 @pytest.mark.parametrize(
     "trial_call",
-    ["processor(range(7))", "processor.process(range(7))", "processor.get_scale(range(7))", "run_trial(processor)"],
+    [
+        "processor(range(7))",
+        "processor.process(range(7))",
+        "processor.get_scale(range(7))",
+        "run_trial(processor)",
+        pytest.param(
+            "list(map(processor, [range(7)]))",
+            marks=pytest.mark.xfail(strict=True, reason="the script shows no call of the processor"),
+        ),
+    ],
 )
 def test_call_of_setattr_does_not_hide_the_attribute_of_a_trial_call(project, trial_call):
     project.write_file("analysis.py", CONFIGURABLE_ANALYSIS)
@@ -325,16 +337,20 @@ def test_call_of_setattr_does_not_hide_the_attribute_of_a_trial_call(project, tr
 @pytest.mark.parametrize(
     "statements",
     [
-        "configure(processor, json.load(open('options.json')))",
+        "load_options(processor, 'options.json')",
         "processor = Processor(scale=5); processor(range(7))",
         "configure(processor, {'scale': 5}); processor(range(7))",
         "set_default_scale(processor); processor(range(7))",
+        pytest.param(
+            "load_options(processor, 'options.json'); processor(range(7))",
+            marks=pytest.mark.xfail(strict=True, reason="the trial call may have set the attribute"),
+        ),
     ],
 )
 def test_attribute_that_setattr_has_assigned_is_accepted(project, statements):
     project.write_file("analysis.py", CONFIGURABLE_ANALYSIS)
     project.write_file("options.json", '{"scale": 5}')
-    source = f"import json\nfrom analysis import *\nprocessor = Processor()\n{statements}"
+    source = f"from analysis import *\nprocessor = Processor()\n{statements}"
     assert run_script(project, source + "\nresult = run_query(processor)") == 5
 
 
