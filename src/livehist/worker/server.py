@@ -239,7 +239,7 @@ class WorkerServer:
                 case SuspendRun(run):
                     call_soon(self._executors.suspend_run, run.id)
                 case ResumeRun(run):
-                    call_soon(self._executors.resume_run, run.id)
+                    call_soon(self._resume_run, run)
                 case TruncateRun(run):
                     call_soon(self._truncate_run, run)
                 case PrepareEnvironment(queue):
@@ -276,6 +276,10 @@ class WorkerServer:
             return RunResult(printed_text=f"cannot run an executor: {error}\n")
         except Exception as error:
             return RunResult(failures=[build_job_failure(job.id, error)])
+
+    def _resume_run(self, run: Run) -> None:
+        if not run.is_storing:  # It may have released its slot since the command.
+            self._executors.resume_run(run.id)
 
     def _release_slot(self, run: Run) -> bool:
         if is_released := self._machine.slots.start_storing(run, get_time()):

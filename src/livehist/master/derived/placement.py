@@ -152,6 +152,8 @@ class CopyPlacement:
             new_roots = self._list_candidates(file.name, self.nodes[holders[0]], is_free, states)
             if (root := min(known_roots + new_roots, key=build_sort_key, default=None)) is None:
                 break
+            if len(replicas) >= MIN_COPY_COUNT and root not in holders and not self.is_spread([*replicas, root]):
+                break  # A third copy at the same site would stay if the other sites never returned.
             replicas.append(root)
         others = sorted(holders, key=lambda root: root not in file.replicas)  # Draining ones must not swap a file.
         return tuple(dict.fromkeys([*replicas, *others, *file.replicas]))[: max(len(replicas), MIN_COPY_COUNT)]
