@@ -27,6 +27,20 @@ consecutive chunks; "segment" had eight meanings, and the executor's messages sa
 
 So the source does not shrink by searching for copies: what grew is features.
 
+A second search after a3e04bf5 agreed. The runs of five or more equal lines in the source are imports, signatures of protocols and field
+lists, and what vulture lists is called by a library or by name. One benchmark, `live_page.py` (308934ba), had no reader and was deleted.
+
+## Splits after a3e04bf5
+
+| Before | After |
+| --- | --- |
+| `ClusterScan`, 566 lines | `scan_sites.py`, `pattern_matcher.py`, `file_describer.py`, and the requests in `cluster_scan.py`: 72 lines more |
+| `build_bundle`, 117 lines with 31 positional fields | Named stages and keywords. Three sample bundles have the same digests. |
+| Readers of old analyses, catalog entries, cluster IDs, fileset entries and generated configurations in the main paths | `migrations/`. The executor asks `select_legacy_rules` once. |
+
+Three kinds of branch on a version stay in the main paths. A plan's version selects a rule of the planner, and has no stored form to convert.
+`partial_codec.py` has three conditions inside its one pass over the bytes. SQLite's schema and the external etcd's disk IDs are upgraded by the code that opens them.
+
 ## A fault found on the way
 
 A test of URL scans failed once under load. After a crash the tasks are repeated one at a time, but the thread pool began the next

@@ -228,6 +228,25 @@ def _find_changed_results(entries: list[tuple[Any, Call, Any]]) -> set[int]:
     }
 
 
+def _pickle_without_large_parts(
+    result: Any, max_bytes: int, directories: Collection[str], package_names: Collection[str]
+) -> tuple[bytes, Reductions]:
+    """Compress the large arrays of `result` if they then fit into `max_bytes`, and summarize its other large parts."""
+    parts = _list_large_parts(result, package_names)
+    summaries: Reductions = {
+        id(part): (OmittedValue, (summarize_value(part, directories, package_names),)) for part in parts
+    }
+    view_ids = build_view_reductions(list_reachable_objects(result)).keys()
+    arrays: Reductions = {
+        id(part): (_decompress_array, (compressed, part.dtype, part.shape))
+        for part in parts[:_MAX_COMPRESSED_COUNT]
+        if id(part) not in view_ids and (compressed := _compress_array(part))
+    }
+    if content := pickle_or_omit(result, max_bytes, summaries | arrays):
+        return content, summaries | arrays
+    return pickle_or_omit(result, max_bytes, summaries), summaries
+
+
 def find_client_caches(
     pickler: AnalysisPickler,
     changes: ModuleChanges,
@@ -273,31 +292,16 @@ def find_client_caches(
             content = b"" if any(text in content for text in secrets) else content
             free_bytes, free_changed_bytes = free_bytes + len(content), free_changed_bytes - len(content)
         if not (is_pickled or content):
-            large_parts = _list_large_parts(result, package_names)
-            summaries = {
-                id(part): (OmittedValue, (summarize_value(part, directories, package_names),)) for part in large_parts
-            }
-            view_ids = build_view_reductions(list_reachable_objects(result)).keys()
-            arrays = {
-                id(part): (_decompress_array, (compressed, part.dtype, part.shape))
-                for part in large_parts[:_MAX_COMPRESSED_COUNT]
-                if id(part) not in view_ids and (compressed := _compress_array(part))
-            }
-            for omissions[position] in (summaries | arrays, summaries):
-                if content := pickle_or_omit(result, min(MAX_VALUE_BYTES, free_bytes), omissions[position]):
-                    break
+            max_bytes = min(MAX_VALUE_BYTES, free_bytes)
+            content, omissions[position] = _pickle_without_large_parts(result, max_bytes, directories, package_names)
         if is_pickled or (content and not any(text in content for text in secrets)):
             free_bytes -= len(content)
-            has_paths = any(
-                os.fsencode(item) in content for item in directories if item != "/"
-            )  # The call gives its own.
+            has_paths = any(os.fsencode(item) in content for item in directories if item != "/")
+            needs_call = has_paths or position in omissions  # It gives the worker's paths, or the omitted parts.
             parts = (
-                [] if has_paths else [part for part in list_reachable_objects(result) if id(part) not in imported_ids]
+                [] if needs_call else [item for item in list_reachable_objects(result) if id(item) not in imported_ids]
             )
             shipped_parts[position] = AliasFinder(parts, [*module_names, "__main__"]).list_objects()
-            shipped_parts[position] = (
-                [] if position in omissions else shipped_parts[position]
-            )  # Only a call completes it.
     owner_counts = Counter(id(part) for parts in shipped_parts.values() for part in parts)
     caches, tables = [ClientCache(reference, []) for _, reference in functions], Reductions()
     named_variables = (
