@@ -108,6 +108,7 @@ class ExpectedCode(Struct, frozen=True):
 
     user: str
     code_root: str  # The hidden directory that contains all code directories.
+    copied_pages: bytes = b""  # The `PageNumbers` that earlier executors of the template have written to.
 
 
 class ForkExecutor(Struct, frozen=True, tag=True):

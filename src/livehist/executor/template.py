@@ -201,7 +201,10 @@ class Template:
             if expected_code is not None:
                 mounts = self._prepare_mounts(expected_code)
                 warm_up.prefault_memory(
-                    self._sample, run_channel.wait_until_readable, not self._settings.defers_warm_up
+                    self._sample,
+                    expected_code.copied_pages,
+                    run_channel.wait_until_readable,
+                    not self._settings.defers_warm_up,
                 )
             assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment, mounts)

@@ -20,6 +20,7 @@ from livehist.outputs import partial
 from livehist.shipping.artifact import AnalysisArtifact
 from livehist.shipping.query_environment import QueryEnvironment
 from livehist.system.access_rules import get_user_cache_directory
+from livehist.system.copied_pages import copy_pages
 from livehist.system.linux import HUGE_PAGE_BYTES
 
 _PRELOADED_MODULES = (
@@ -67,9 +68,13 @@ def warm_up_libraries() -> None:
         get_decoder(message_type)
 
 
-def prefault_memory(sample: SampleRun, wait_for_assignment: Callable[[float], bool], has_heap: bool) -> None:
+def prefault_memory(
+    sample: SampleRun, copied_pages: bytes, wait_for_assignment: Callable[[float], bool], has_heap: bool
+) -> None:
     """In a spare, copy the template's pages that every analysis writes to. On a quiet node, it `has_heap` too."""
-    if not wait_for_assignment(0):
+    if copied_pages:
+        copy_pages(np.frombuffer(copied_pages, np.int64), lambda: wait_for_assignment(0))
+    elif not wait_for_assignment(0):
         sample.run_scan()
     if has_heap and not wait_for_assignment(_SPARE_HEAP_DELAY_SECONDS):
         blocks: list[object] = []

@@ -193,7 +193,8 @@ class ExecutorLauncher:
         self._library_template = self._library_template or template
 
     async def _add_spare(self, template: TemplateProcess) -> None:
-        self._spares[await self._fork_executor(template, self._expected_code)] = template
+        expected_code = replace(self._expected_code, copied_pages=template.get_copied_pages())
+        self._spares[await self._fork_executor(template, expected_code)] = template
 
     async def _warm_up_template(self, is_idle: Callable[[], bool]) -> None:
         for _ in range(round(MAX_WARM_UP_DELAY_SECONDS / WARM_UP_DELAY_SECONDS)):

@@ -492,6 +492,8 @@ class ExecutorPool:
             executor.requests.handler, executor.last_used_at = None, time.monotonic()
             if is_reusable:
                 self._idle.release_executor(executor, run.job)
+                if executor.run_count == 1:
+                    self._launcher.start_task(executor.sample_copied_pages())
             elif executor.list_sum_ids():
                 self._launcher.start_task(self._discard_after_fetches(executor))
             else:

@@ -75,7 +75,7 @@ class ExecutorProcess:
         self._template = template
         template.executor_count += 1
         self._pid: int | None = None
-        self._is_reaped = self._is_transferring = False
+        self._is_reaped = self._is_transferring = self._has_copied_pages = False
         self._child_bytes = self._memory_file_bytes = 0
         self._cpu_seconds = self._scanned_cpu_seconds = self.contention_seconds = 0.0
         self._shared_memory_descriptor: int | None = None
@@ -95,6 +95,7 @@ class ExecutorProcess:
         return not self.is_killed and self.channel.is_idle()
 
     async def start(self, expected_code: protocol.ExpectedCode | None) -> None:
+        self._has_copied_pages = bool(expected_code and expected_code.copied_pages)
         peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
@@ -116,6 +117,10 @@ class ExecutorProcess:
             self.read_memory([(0, 1)], memoryview(bytearray(1)))
         except OSError as error:  # Only a permitted read fails at its address.
             self.is_readable = error.errno == errno.EFAULT
+
+    async def sample_copied_pages(self) -> None:
+        if self._pid is not None and not (self.is_killed or self._has_copied_pages):
+            await self._template.sample_copied_pages(self._pid)
 
     def read_memory(self, ranges: Sequence[tuple[int, int]], target: memoryview) -> None:
         """May run in another thread."""

@@ -14,6 +14,7 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import psutil
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from livehist.executor.protocol import COFFEA_LIBRARIES
 from livehist.executor.spawn import spawn_template
 from livehist.system.channel import AsyncChannel
 from livehist.system.confined_command import confine_command
+from livehist.system.copied_pages import PageNumbers, list_copied_pages
 from livehist.system.hash_secret import build_interpreter_arguments
 from livehist.system.memory import measure_process_memory
 from livehist.tasks import limit_running_time
@@ -32,6 +34,8 @@ from livehist.worker.executors.output_capture import OutputCapture
 logger = logging.getLogger(__name__)
 
 MAX_LIBRARY_TEMPLATE_COUNT = 4  # Unless more are in use.
+PAGE_SAMPLE_INTERVAL_SECONDS, PAGE_SAMPLE_RETRY_SECONDS = 300.0, 5.0
+MAX_COPIED_PAGE_COUNT = 8192  # Per spare.
 CALL_TIMEOUT_SECONDS = 60.0
 START_TIMEOUT_SECONDS = 600.0  # With another version of numba, the template compiles livehist's kernels.
 
@@ -53,11 +57,35 @@ class TemplateProcess:
         self.pid = 0
         self.executor_count = 0
         self.byte_count = 0  # When it became ready. A fork copies most of its parent's heap into huge pages.
+        self._copied_pages = b""
+        self._sampled_pages: PageNumbers | None = None
+        self._next_sample_at = 0.0
         self._lock = asyncio.Lock()
 
     @property
     def is_alive(self) -> bool:
         return self.channel.is_connected()
+
+    def get_copied_pages(self) -> bytes:
+        """Return the pages for a spare to copy, or none if the next executor is to be sampled."""
+        return self._copied_pages if time.monotonic() < self._next_sample_at else b""
+
+    async def sample_copied_pages(self, executor_pid: int) -> None:
+        """Keep the pages that this executor and the previously sampled one have both written to."""
+        if time.monotonic() < self._next_sample_at:
+            return
+        self._next_sample_at = time.monotonic() + PAGE_SAMPLE_INTERVAL_SECONDS
+        try:
+            pages = await asyncio.to_thread(list_copied_pages, executor_pid, self.pid)
+        except (OSError, RuntimeError):  # The executor has ended or is unreadable, or this interpreter is exiting.
+            self._next_sample_at = time.monotonic() + PAGE_SAMPLE_RETRY_SECONDS
+            return
+        if self._sampled_pages is None:
+            self._next_sample_at = 0.0
+        else:
+            common_pages = np.intersect1d(pages, self._sampled_pages, assume_unique=True)
+            self._copied_pages = common_pages[:MAX_COPIED_PAGE_COUNT].tobytes()
+        self._sampled_pages = pages
 
     async def call(self, request: object, descriptors: Sequence[int] = ()) -> protocol.ChildState:
         """Must not be cancelled while the template stays in use: the next call would receive this one's reply."""
