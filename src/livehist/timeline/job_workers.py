@@ -24,7 +24,8 @@ RECENT_BATCH_COUNT = 64  # These are kept, since the record of a chunk can arriv
 class _Worker(NamedTuple):
     record: bytes
     history: MachineHistory
-    start_counters: bytes  # At the job's start. `history` is too coarse there once the job is old.
+    # At the job's start, where `history` is too coarse once the job is old. A new leader may have no sample yet.
+    start_counters: bytes | None
 
 
 class JobWorkers:
@@ -39,10 +40,10 @@ class JobWorkers:
 
     def set_record(self, name: str, record: bytes, history: MachineHistory) -> None:
         previous = self._workers.get(name)
-        if previous is not None and previous.history is history:
-            self._workers[name] = _Worker(record, history, previous.start_counters)
-        else:
-            self._workers[name] = _Worker(record, history, history.interpolate_counters(self._started_at).tobytes())
+        worker = _Worker(record, history, previous.start_counters if previous and previous.history is history else None)
+        if worker.start_counters is None and history.has_samples:
+            worker = worker._replace(start_counters=self._get_start_counters(worker))
+        self._workers[name] = worker
 
     def record_batch(self, coverage: BitMap) -> None:
         self._batches.append((time.time(), coverage.copy()))
@@ -103,10 +104,13 @@ class JobWorkers:
         arrivals = np.array([time_by_chunk.get(record.last_chunk_index, math.nan) for record in records])
         return np.array([starts, firsts, lasts, np.maximum(arrivals, lasts)])
 
+    def _get_start_counters(self, worker: _Worker) -> bytes:
+        return worker.start_counters or worker.history.interpolate_counters(self._started_at).tobytes()
+
     def _measure_usage(self, stop_at: float) -> tuple[MachineUsage, Counters]:
         """Return the machines' usage from the job's start, and the increases of each worker's counters."""
         workers = self._workers.values()
-        starts = np.frombuffer(b"".join(worker.start_counters for worker in workers)).reshape(len(workers), -1)
+        starts = np.frombuffer(b"".join(map(self._get_start_counters, workers))).reshape(len(workers), -1)
         changes = np.array([worker.history.interpolate_counters(stop_at) for worker in workers]) - starts
         hosts = [worker.history.host for worker in workers]
         return summarize_changes(hosts, changes, stop_at - self._started_at), changes

@@ -35,6 +35,10 @@ class MachineHistory:
         self._base = create_counters()  # Added to each new sample, so that no counter jumps at a restart.
 
     @property
+    def has_samples(self) -> bool:
+        return bool(self._samples)
+
+    @property
     def clock_offset(self) -> float:
         """What to add to a time of the worker. It is 0 unless the delays prove that the clocks differ."""
         return 0.0 if 0 <= self._min_delay <= MAX_DELAY_SECONDS else self._min_delay

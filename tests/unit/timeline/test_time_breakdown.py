@@ -190,6 +190,15 @@ def test_silent_and_restarted_workers_are_lost_and_keep_their_counters(monkeypat
     assert cluster.machines.measure_recent_usage(time.time()).keys() == {"worker0", "worker2", "worker3"}
 
 
+def test_new_leader_omits_earlier_time_of_a_worker_whose_first_report_has_no_sample(monkeypatch):
+    cluster = Cluster([Worker(0, chunk_count=10, chunk_seconds=0.5, start_seconds=100)], monkeypatch)
+    cluster.run_until(100)
+    cluster.machines, cluster.job = MachineTable(), JobWorkers()
+    cluster.run_until(105)
+    usage = cluster.build_breakdown().total_usage
+    assert (usage.computing, usage.without_chunks) == (1, 0)
+
+
 def test_workers_of_one_host_count_its_bytes_once(monkeypatch):
     cluster = Cluster([Worker(0), Worker(1)], monkeypatch)
     cluster.workers[1].host = cluster.workers[0].host
