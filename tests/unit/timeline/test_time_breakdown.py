@@ -191,9 +191,11 @@ def test_silent_and_restarted_workers_are_lost_and_keep_their_counters(monkeypat
 
 
 def test_new_leader_omits_earlier_time_of_a_worker_whose_first_report_has_no_sample(monkeypatch):
-    cluster = Cluster([Worker(0, chunk_count=10, chunk_seconds=0.5, start_seconds=100)], monkeypatch)
+    cluster = Cluster([worker := Worker(0, chunk_count=10, start_seconds=100)], monkeypatch)
     cluster.run_until(100)
     cluster.machines, cluster.job = MachineTable(), JobWorkers()
+    chunk = SimpleNamespace(file=SimpleNamespace(name="events.root"))
+    worker.recorder.start_run(1, "job", [chunk])  # A second run changes the record between two samples.
     cluster.run_until(105)
     usage = cluster.build_breakdown().total_usage
     assert (usage.computing, usage.without_chunks) == (1, 0)
