@@ -434,3 +434,32 @@ The three clusters took 458 core-hours: 49, 65 and 343.
 10. What do all rows take on 480 workers with the final source, under the same load and faults as at c03f213a?
 
 `benchmarks.full_size.copy_log` now records on every machine which derived files are on its disk, and when. `check-saved` joins that with the views and the execution logs, so it does not depend on the leader's own records.
+
+## 56c02aa4: 480 workers, the fixes for skims and the slow holder
+
+The first query ran nine minutes after the request for the machines, and the cluster took 280 core-hours. The bare loop ran at 681 MB/s per core, 12% faster than at c03f213a. Load and faults were the same as then, except that
+the skim's faults came about 2 s later. **Every checked view, result and skim was right.** Each figure is one run.
+
+| Case | c03f213a | 56c02aa4 |
+| --- | --- | --- |
+| Slow sole holder, empty caches: complete, of 270 | 167; 38 `incomplete` | **267**; owners cancelled three |
+| Its trials, median and p95; mean of all; longest gap | 1.0, 4.9; 45; 209 | 0.57, 2.5; 7.3; 30 |
+| The skim beside traffic and faults; its publication; its longest gap | 273; 76; 40 | **168**; 34; 7.7 |
+| Its files; a query of them | 63,748; 23 | 1,000; 2.6 |
+| Its saved chunks that ran again | 9 | **0** |
+| Trials beside it, median and p95 | 5.3, 23 | 1.6, 5.5 |
+| Gap at a leader's loss in all bytes, with the skim stored | 15 | 2.9 and 3.0, in a query that was stopped at 70% |
+| A quarter; its limit | 51.5; 27.5 | 44.7; 24.5 |
+| Registration | 186 | 113 |
+
+- **The holder stayed in its site,** and only seven peers were ever seen connected to it, in samples 5 s apart. Queries that arrived in the first 80 s took up to 106 s, while its files were copied. Later ones took at most 9 s.
+- **Every saved chunk kept a copy.** By the disks, 721 of 64,000 chunks had two holders when a view first showed them, and the others at least three. 29 were left with one.
+  The nine chunks of c03f213a cannot be decided any more. Its leader logged one part without a reachable replica, and its second copies were on the writers' neighbors, which died with them.
+- **The gap of 7.7 s is the new leader's first seconds under traffic.** It led 1.2 s after the last view, and then used a whole core for ten seconds: reports 16%, TLS handshakes 14%, planning 11%. Its commits took 0.4 s on average.
+- **Combinatorics depends on the caches more than on the two changes that were tried.** It took 13.1 and 12.1 s at first. Each of the following series began with a restart that kept the caches: e4c23ced 15.5, 9.0, 8.3, 9.5; c9815f00 12.3, 7.6, 8.6;
+  and 56c02aa4 again 12.1, 5.8, 6.9. Without that last series, the changes would have looked like gains. Reading fell from 0.55 to 0.26 s per slot as more workers cached the fullest site's heavy files.
+- **The emulated network did not delay first packets much.** 81 idle machines of one site connected to three workers of another each, in 38 to 113 ms at a round trip of 40 ms.
+- **The breakdown after a failover was wrong, which explains the odd shares of earlier sections.** If a worker's first report to the new leader had no sample, all its time since its start was counted. The skim showed 52% without chunks
+  and 24 TB read, while the traffic's own samples showed 7%. The shares of every earlier row with a leader's loss overstate the waiting. 69ee67a3 fixes it.
+
+The final run also asks whether the closed groups cause the tail of all bytes. It repeats that query with `--spread-replicas`, and with 24 other workers killed, since the usual ones would share 39 files there.
