@@ -104,7 +104,7 @@ class WarmUpTemplate(Struct, frozen=True, tag=True):
 
 
 class ExpectedCode(Struct, frozen=True):
-    """A spare exits at its assignment if the mounts for `user` do not suit it, or if their paths have changed."""
+    """A spare exits if the mounts for `user` do not suit its assignment, or if their paths have changed."""
 
     user: str
     code_root: str  # The hidden directory that contains all code directories.

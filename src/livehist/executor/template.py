@@ -206,6 +206,8 @@ class Template:
                     run_channel.wait_until_readable,
                     not self._settings.defers_warm_up,
                 )
+            if mounts is not None and not mounts.wait_until_readable(run_channel.socket.fileno()):
+                os._exit(1)
             assignment = run_channel.receive(protocol.AssignCode)[0]
             self._confine_executor(assignment, mounts)
             self._send_shared_memory_directory(run_channel)

@@ -65,6 +65,13 @@ class PreparedMounts:
         mount_ruled_paths(self.rules)
         self._watch_mount_table()  # Deleting a hidden path removes its mount, and a new one may reuse its inode.
 
+    def wait_until_readable(self, descriptor: int) -> bool:
+        """Return False as soon as a mount changes, since this namespace may keep an unmounted file system in use."""
+        self._mount_tables.register(descriptor, select.POLLIN)
+        ready_descriptors = [item for item, _ in self._mount_tables.poll()]
+        self._mount_tables.unregister(descriptor)
+        return ready_descriptors == [descriptor]
+
     def is_current(self, hidden_paths: list[str]) -> bool:
         """Return whether a new namespace for `hidden_paths` would get the same mounts."""
         return (

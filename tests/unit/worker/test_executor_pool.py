@@ -12,6 +12,7 @@ import tempfile
 import time
 import traceback
 from contextlib import suppress
+from pathlib import Path
 
 import awkward as ak
 import msgspec
@@ -255,6 +256,19 @@ def test_spare_executor_has_no_directory_descriptor_once_it_is_assigned(node):
 
     spare_pids = wait_for_spare_pids(node)
     assert node.compute_outputs(analysis, user="descriptors") in [{pid, "/dev/shm"} for pid in spare_pids]
+
+
+def test_idle_spare_executor_exits_when_one_of_its_mounts_is_removed(tmp_path):
+    with start_node(tmp_path) as node:
+        pid = min(wait_for_spare_pids(node))
+        wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_SLEEPING and has_state_mount(pid, tmp_path))
+        shutil.rmtree(tmp_path / "state")
+        wait_until_exited(pid)
+        assert pid not in node.compute_outputs(collect_pids)
+
+
+def has_state_mount(pid, directory):
+    return f" {directory}/state " in Path(f"/proc/{pid}/mounts").read_text()
 
 
 def test_spare_executor_is_replaced_if_a_hidden_directory_has_been_recreated(tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections import Counter
 from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
@@ -30,6 +31,7 @@ T = TypeVar("T")
 MAX_SPARE_COUNT = 16  # Per template. Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.003  # After a run has ended, its report and the next run go first.
 BUSY_SPARE_DELAY_SECONDS = 0.5  # After the start of an executor, whose query may be a trial.
+MIN_SPARE_RESTART_SECONDS = 10.0  # Spares exit whenever the host mounts or unmounts a file system.
 RETRY_DELAY_SECONDS = 0.5
 WARM_UP_DELAY_SECONDS, MAX_WARM_UP_DELAY_SECONDS = 2.0, 30.0  # Of a deferred one. It waits for idle slots.
 MAX_LIBRARY_SET_COUNT = 1024
@@ -222,9 +224,11 @@ class ExecutorLauncher:
 
     async def _find_template_without_spares(self) -> TemplateProcess | None:
         templates = [await self.templates.get_template(), self._library_template]
-        for spare in [spare for spare, parent in self._spares.items() if parent not in templates]:
-            del self._spares[spare]
-            self.discard_executor(spare)
+        for spare, parent in list(self._spares.items()):
+            is_old = spare.last_used_at < time.monotonic() - MIN_SPARE_RESTART_SECONDS
+            if parent not in templates or (is_old and not spare.is_alive):
+                del self._spares[spare]
+                self.discard_executor(spare)
         counts = Counter(self._spares.values())
         return next((item for item in templates if item and counts[item] < self._spare_count and item.is_alive), None)
 
