@@ -54,7 +54,7 @@ def test_seeds_pass_and_reach_rare_paths():
 
 @pytest.mark.parametrize(
     "seed",
-    [32510, 78376, 92236, 5429, 39882, 53610, 2000656, 2102002],
+    [32510, 78376, 92236, 5429, 39882, 53610, 2000656, 2102002, 2113019],
     ids=[
         "packet of an ended job",
         "chunks starved by repeated grants",
@@ -64,6 +64,7 @@ def test_seeds_pass_and_reach_rare_paths():
         "all workers deliver their outputs to change sites",
         "resumed run that has released its slot",
         "third copy at the only remaining site",
+        "publication without any site",
     ],
 )
 def test_regression_seed(seed):

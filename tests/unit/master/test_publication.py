@@ -309,3 +309,10 @@ def test_new_leader_awaits_nodes_that_may_have_its_predecessors_copies(is_inheri
     stores.advance(10)
     assert stores.recomputed_ranks == expected_ranks
     assert has_intact_files(stores, publication)
+
+
+def test_publication_of_inherited_parts_fails_if_no_node_ever_attaches():
+    stores, publication = start_publication("", "a0 a1", "a0 a1")
+    stores.inherits_files = True
+    stores.advance(3 * publication.job.options.unavailable_timeout)
+    assert publication.has_ended and publication.files_by_name is None

@@ -123,7 +123,7 @@ class Audit:
         def describe_copy(root: str) -> str:
             if root not in self._placement.nodes:
                 left_at = max(self._placement.started_at, self._placement.get_change_time(root))
-                return f"not attached for {now - left_at:.0f} s"
+                return f"not attached for {now - min(left_at, absent_since):.0f} s"
             if root not in self.names_by_root:
                 return f"no listing for {now - absent_since:.0f} s"
             if file.name not in self.names_by_root[root]:

@@ -374,7 +374,8 @@ class DerivedMachine:
         An earlier leader may have copied a file to any node, including one that has not attached during this term.
         """
         roots = (files.digests_by_root.keys() | self._failure_counts_by_unswept_root.keys()) - files.listed_roots
-        start = max([self.placement.started_at, *map(self.placement.get_change_time, roots)])
+        started_at = self.placement.started_at if self._incarnations_by_root else -math.inf  # No node may ever attach.
+        start = max([started_at, *map(self.placement.get_change_time, roots)])
         return lambda name: start if self._is_inherited(parse_job_tag(name)) else -math.inf
 
     def _request_first_sweeps(self, roots: list[str], now: float) -> None:
