@@ -99,6 +99,7 @@ are directly comparable. A run's lag also depends on whether a commit is undeliv
 **What remains.** The 7.7 s in the second row followed a reboot of the leader while another etcd member was still a learner, and the 7.9 s a
 reboot of all three masters. A master's start takes 1 to 3 s on saturated cores, etcd's quorum another 2 s, and loading the records up to 2 s.
 No fix shortens those. The largest item in the WAN emulator's profile is the scan of `/proc/net/tcp` for each new etcd connection.
+That scan later proved to cost etcd its quorum: it delayed each new connection by 1.05 s in the median and up to 4.6 s, and a run with five leader faults had 34 terms. A lookup of the one socket by sock_diag(7) takes 0.01 and up to 0.22 s.
 
 ## Quota checks
 

@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import os
 import socket
-import sys
+import struct
 from collections.abc import Iterator, Mapping
-from pathlib import Path
 
 import psutil
 
 Endpoint = tuple[str, int]
+
+_NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST = 4, 20, 1
+_ALL_BITS = 0xFFFFFFFF
+_INODE_OFFSET = 84  # Of `idiag_inode`, from the start of the netlink header.
 
 
 class SocketOwners:
@@ -18,43 +21,41 @@ class SocketOwners:
 
     def __init__(self) -> None:
         self.site_by_session_id: Mapping[int, str] = {}
-        self._site_by_endpoints: dict[tuple[str, str], str] = {}
-        self._lock = asyncio.Lock()
-        self._started_scan_count = 0
+        self._owner_pids: frozenset[int] = frozenset()
 
     async def find_site(self, source: Endpoint, target: Endpoint) -> str | None:
-        key = (_format_endpoint(source), _format_endpoint(target))
-        # /proc/net/tcp is not a snapshot: it can omit a socket while others are being closed.
-        return await self._look_up_site(key) or await self._look_up_site(key)
+        inode = _find_socket_inode(source, target)
+        return await asyncio.to_thread(self._find_owner_site, f"socket:[{inode}]") if inode else None
 
-    async def _look_up_site(self, key: tuple[str, str]) -> str | None:
-        """A scan is slow on a busy machine, so each one answers every lookup that was waiting when it began."""
-        scan_count = self._started_scan_count
-        async with self._lock:
-            if scan_count == self._started_scan_count:
-                self._started_scan_count += 1
-                self._site_by_endpoints = await asyncio.to_thread(self._scan_connections)
-            return self._site_by_endpoints.get(key)
-
-    def _scan_connections(self) -> dict[tuple[str, str], str]:
-        site_by_inode: dict[str, str] = {}
-        for pid in psutil.pids():
+    def _find_owner_site(self, link: str) -> str | None:
+        """A scan of all nodes takes seconds on a busy machine, so the owners of earlier connections come first."""
+        for pid in self._iter_candidate_pids():
             with contextlib.suppress(OSError):
-                if site := self.site_by_session_id.get(os.getsid(pid)):
-                    site_by_inode |= dict.fromkeys(_list_socket_inodes(pid), site)
-        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-        return {(row[1], row[2]): site_by_inode[row[9]] for row in rows if row[9] in site_by_inode}
+                if (site := self.site_by_session_id.get(os.getsid(pid))) and _has_descriptor(pid, link):
+                    self._owner_pids = frozenset(filter(psutil.pid_exists, self._owner_pids | {pid}))
+                    return site
+        return None
+
+    def _iter_candidate_pids(self) -> Iterator[int]:
+        yield from self._owner_pids
+        yield from psutil.pids()
 
 
-def _list_socket_inodes(pid: int) -> Iterator[str]:
+def _has_descriptor(pid: int, link: str) -> bool:
     for descriptor in os.listdir(f"/proc/{pid}/fd"):
         with contextlib.suppress(FileNotFoundError):
-            kind, _, inode = os.readlink(f"/proc/{pid}/fd/{descriptor}").partition(":")
-            if kind == "socket":
-                yield inode.strip("[]")
+            if os.readlink(f"/proc/{pid}/fd/{descriptor}") == link:
+                return True
+    return False
 
 
-def _format_endpoint(endpoint: Endpoint) -> str:
-    """Return `endpoint` as /proc/net/tcp writes it."""
-    host, port = endpoint
-    return f"{int.from_bytes(socket.inet_aton(host), sys.byteorder):08X}:{port:04X}"
+def _find_socket_inode(source: Endpoint, target: Endpoint) -> int:
+    """Return 0 if the socket is closed. Unlike /proc/net/tcp, sock_diag(7) does not list all of the machine's."""
+    addresses = (socket.inet_aton(host) for host, _ in (source, target))
+    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, _ALL_BITS)
+    request += struct.pack("!HH16s16sIII", source[1], target[1], *addresses, 0, _ALL_BITS, _ALL_BITS)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, _NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(struct.pack("=IHHII", 16 + len(request), _SOCK_DIAG_BY_FAMILY, _NLM_F_REQUEST, 0, 0) + request)
+        response = netlink.recv(4096)
+    is_found = struct.unpack_from("=H", response, 4)[0] == _SOCK_DIAG_BY_FAMILY
+    return struct.unpack_from("=I", response, _INODE_OFFSET)[0] if is_found else 0
