@@ -63,6 +63,44 @@ in a run that lost a machine. That copying is the bound: only a replica made bef
 
 A root also counted as a slow disk once a run and its duplicate were both overdue, and its unreplicated chunks then got no duplicate for 60 s. One scan waited 43 s for that.
 
+## The third design: a starved holder stays at its site
+
+On 480 workers, that design completed 167 of 270 queries, and 38 ended `incomplete`. The holder was at no site from about 80 s on. Its counters were not fetched, so the cause comes from the code and the model:
+
+- After 3 s of silence its sub-master removed it, and it tried the next site's, then another every 1.5 s. Each site chose three new readers with empty caches, and gave it a shard to sum in every 22 MB round.
+- While it was silent, and after any failed read, its chunks could go to every worker of the site. A failed read also made it run chunks again.
+- Half of its events have another replica, but the leader weighed that anew in each job.
+
+A worker is now **starved** if its daemon's `cpu_slowdown` has been over the limit for 2 s. Both ends then wait 20 s instead of 3 s, only its partners may read from it, the leader avoids its replicas in all jobs, and it joins no round.
+
+**The limit.** The holder has the only copy of 72 files with 3.5 million events, and 105 queries read some of them. Processing those would take about 104 s of CPU time, or 690 s with 15% of a core. Sending each column once is about 320 MB.
+It sent 6 MB/s while its core was full, since the hypervisor took 6 of its 15 points. So no schedule ends the first queries that need all columns before 53 s. Later ones need only checks of cached files.
+
+`benchmarks.virtual_traffic --cases starved-holder --workers 36 --seconds 50` gives the holder a tenth of its speed, and drops its control messages for 4 of every 10 s. The figures are from a script with the same faults, for seeds 1 and 2. Each column once is 392 and 400 MB.
+
+| Virtual time | Readers | MB sent | Mean time, s | Scans' p95 |
+| --- | --- | --- | --- | --- |
+| Before, without the silences | 5, 5 | 472, 458 | 9.9, 10.2 | 5.6, 12.9 |
+| After, without them | 3, 3 | 428, 443 | 8.8, 12.0 | 6.1, 13.7 |
+| Before | 17, 17 | 1,423, 1,584 | 30.4, 39.5 | 59, 178 |
+| **After** | 3, 3 | 423, 414 | 8.9, 10.6 | 6.1, 14.4 |
+
+| 480 machines, one run each, on different machines | Complete | `incomplete` | Trials: median, p95 | Mean | Slowest | Longest gap |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 167 | 38 | 1.0, 4.9 | 45 | Unfinished | 209 |
+| **After** | All 267 that were not cancelled | 0 | 0.57, 2.5 | 7.3 | 106 | 30 |
+
+Three workers ran all but one of the 4,327 calls on its unreplicated files, and seven peers ever connected to it. Its core was full until 90 s, in which it sent 510 MB: 1.7 times the limit in time, and 1.6 in bytes.
+It was never removed, and the logs do not show whether it needed the longer timeouts. The four changes were not measured separately.
+
+**The cost.** If a sub-master dies, a starved worker's files are unavailable for 20 s instead of 3 s. A starved worker is not recognized if most of its site is starved too.
+
+| Not built, or failed | Why |
+| --- | --- |
+| Admission control at the holder's listener | A refused caller has already cost it a connection, and retries elsewhere. |
+| The worker scales its own timeouts by its `cpu_slowdown` | It lacks the site's median, so every worker of a busy machine would fail over late. |
+| Reproducing it with 36 real workers on three cores | All of them were overloaded, so the run said nothing about the holder. |
+
 ## A slow storage server
 
 Time over the ideal in virtual time, two seeds, with two servers per site and two replicas. One server has a fraction of the usual 2 GB/s, and needs 0.2 to keep up.
