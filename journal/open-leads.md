@@ -31,5 +31,4 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | After a failover with 60 large results, commits use half of the link. The repair of inherited totals may take the rest. | [One run](takeover.md#many-large-results-missed-again) |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |
-| On 480 workers, a sole holder with 15% of a core becomes unreachable, and queries over its files end `incomplete`. | [One run](where-the-time-goes.md#c03f213a-480-workers) |
 | A master with an empty disk did not rejoin during 4 s of quorum. | One fault run |
