@@ -103,14 +103,8 @@ class Run:
         )
 
     def is_waiting(self, now: float) -> bool:
-        """Return whether its source would have been much faster. Suspended time counts too.
-
-        A costly chunk has no more bytes than another, so it may not wait longer for them.
-        """
-        seconds, rate = now - self.started_at, self.queue.estimator.estimate.seconds_per_weight
-        return self.is_stalled and (
-            is_slow(seconds, self.cost * rate) or is_slow(seconds - self.cpu_seconds, self.weight * rate)
-        )
+        """Return whether its source would have been much faster. Suspended time counts too."""
+        return self.is_stalled and is_slow(now - self.started_at, self.estimate_seconds())
 
     def is_overdue(self, now: float) -> bool:
         """Return whether a healthy worker would be much faster. A duplicate would need the same CPU time."""
