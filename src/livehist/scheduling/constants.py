@@ -47,9 +47,6 @@ SITE_MOVE_SECONDS = 0.25  # The same between sites. Also the default wait of a c
 MAX_CACHED_FRACTION = 0.25  # Of the column caches. A job that reads more would evict its own columns.
 PARTNER_COUNT = 3  # Per storage root and site. A root with more than one worker's part of a job has more.
 MIN_COMPUTE_TO_TRANSFER_RATIO = 1.5  # Below it, serving a chunk saves its node too little time.
-# Near the end of a job, a link must be able to supply this fraction of the source's slots with the chunks that cross it.
-MIN_LINK_SLOT_FRACTION = 0.1
-FINAL_PHASE_SECONDS = 10.0
 MAX_READERS_PER_STALLED_SLOT = 6  # Limits non-local reads from a slow node, whose disk may be the cause.
 CPU_BOUND_READER_FACTOR = 4  # Raises that limit if the readers spend most of their time computing.
 SATURATED_JOB_COUNT = 12  # A child with more jobs will not become idle, so balancing gains nothing.

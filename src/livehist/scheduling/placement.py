@@ -348,10 +348,6 @@ class Placement:
         is_busier = 1 + source.contention >= 2 * (1 + target.contention)
         min_ratio = constants.MIN_COMPUTE_TO_TRANSFER_RATIO + (0.0 if is_busier else min(1.0, source.load))
         min_factor = max(min_factor, min_ratio * transfer_ratio / source.slowdown)
-        if self._is_cross_site and source.finish_seconds < constants.FINAL_PHASE_SECONDS:
-            # Cheaper chunks would hardly relieve a large site, and their bytes would delay those of costly ones.
-            supplied_slot_count = self._seconds_per_weight * source.slowdown / max(self._link_seconds_per_weight, 1e-12)
-            min_factor = max(min_factor, constants.MIN_LINK_SLOT_FRACTION * source.slot_count / supplied_slot_count)
         if target.contention > max(constants.SATURATED_JOB_COUNT, source.contention / 2):
             return 0, min_factor
         if job.estimator.estimate.is_measured or self._expects_hits:
