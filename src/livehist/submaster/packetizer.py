@@ -140,7 +140,10 @@ class Packetizer(OutputCollector):
         self.slowdowns.update_values({name: item.report.cpu_slowdown for name, item in self.children.items()}, now)
         self.locality.slowdown_by_starved_root = slowdown_by_root = {}
         for name, worker in self.children.items():
-            worker.is_starved = self.slowdowns.is_starved(name, now)
+            was_starved, worker.is_starved = worker.is_starved, self.slowdowns.is_starved(name, now)
+            if worker.is_starved != was_starved:
+                state = "starved" if worker.is_starved else "no longer starved"
+                logger.info("worker %s is %s: its cpu_slowdown is %.1f", name, state, worker.report.cpu_slowdown)
             if worker.is_starved:
                 roots = self.locality.list_exclusive_roots(worker)
                 slowdown_by_root.update(dict.fromkeys(roots, worker.report.cpu_slowdown))
