@@ -1,4 +1,6 @@
-"""Time to read 18 columns of NanoAOD without the column cache, on a miss and on a hit, all on one core.
+"""Time to read 18 columns of NanoAOD without the column cache, and in three queries with it, all on one core.
+
+A small query fills the cache at the first read, and a large one at the second. The third read is a hit in both cases.
 
 python -m benchmarks.column_cache FILE FILE...
 
@@ -57,6 +59,7 @@ async def compare_cases(directory, paths):
         start_pool(directory / "plain", [root]) as plain_pool,
         start_pool(directory / "cached", [root], column_cache=cache) as cached_pool,
     ):
+        pool_by_case = {"no cache": plain_pool} | dict.fromkeys(["read 1", "read 2", "read 3"], cached_pool)
         for repeat in range(REPEAT_COUNT):
             files = []
             for index, path in enumerate(paths):  # A new name makes each repeat start with a miss.
@@ -64,7 +67,7 @@ async def compare_cases(directory, paths):
                 record = describe_file(str(link), link.name, "Events", root.index_directory)
                 files.append(replace(record, replicas=(root.name,)))
             chunks = ChunkPlan({"data": files}).chunks
-            for case, pool in (("no cache", plain_pool), ("miss", cached_pool), ("hit", cached_pool)):
+            for case, pool in pool_by_case.items():
                 start_times = np.array([time.process_time(), time.thread_time()])
                 result = await pool.execute_run(build_job(read_columns), chunks, {})
                 daemon_seconds = [time.process_time(), time.thread_time()] - start_times
