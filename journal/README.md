@@ -15,6 +15,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [300 analysts and 60 queries](shared-load.md)
 - [The benchmark of uneven data and open traffic](uneven-benchmark.md)
 - [What a query mix costs one worker](worker-cost.md)
+- [Figures of 0.0.3 and 0.0.4, and what measuring them again found](earlier-figures.md)
 - [Generating events](generator.md)
 
 ## Scheduling
