@@ -10,6 +10,8 @@ or moved here. The machines differ, so compare ratios to a peer or to the fault-
 | View gap after the leader's loss | 4.8 to 5.8 s | 2.3 to 3.2 s | The [early takeover](takeover.md) |
 | Slow link: view gap; adjusted time / ideal | 2.1 to 2.5 s; 1.00 to 1.13 | 3.7 to 4.7 s; 1.29 to 1.36 | **Worse**, at a3e04bf5. The query is shorter (10.5 s against 13.6), which explains some of the ratio but not the gap. The cause was not examined. |
 | Compiled loop against RDataFrame, zstd | 1.9x | 1.4x | **Worse**, in a median of three runs of 0.9, 1.3 and 3.2 s |
+| Repeated pauses: a chunk's end to a view at p95; at most; repeated chunks | 8.4 to 8.8 s; 10.4 s; 39 to 57 (early 0.2.0) | 9.2 to 10.1 s; 16.9 s; 22 to 25 | **Worse** delays, with fewer repetitions. A repeated chunk counts from its second end, which may explain it. |
+| Loaded failover: a new commit of every query | 4.1 to 4.5 s | 1.9 to 2.2 s | |
 | Typical query against coffea | 4.3x | 4.4x | |
 | Skim against RDataFrame | 1.4x | 1.9x | |
 
