@@ -29,6 +29,10 @@ They were measured only together. One run each, 64,000 parts, on six cores of a 
 
 The first row had 12 simulator processes and the others 30: with 12, the new version's workers exhausted their process's 20,000 descriptors.
 
+On 480 real workers, in one run with the same faults and traffic, the periodic stalls were gone. The skim took 168 s instead of 273, and its publication 34 s instead of 76, with 1,000 files and no failed combination.
+Trials beside it took 1.6 s in the median instead of 5.3. Two failovers with the skim stored stopped views for 2.9 and 3.0 s. **The failover during the skim still stopped them for 7.7 s.** That leader was saturated,
+with about 7% of its samples in calls to derived stores. The likely wait is the loading of the skim's saved batches, which took two round trips each; that was not traced.
+
 **Not built.**
 - One listing call per site. It leaves the bursts of copies and combinations, which cannot share a reply, since one may take minutes.
 - Several calls on one connection. That needs state and cancellation at the sub-masters, for the same effect.
@@ -45,4 +49,4 @@ Reading the code showed two ways to give up a part that had a living copy. Neith
 - A copy that a repair had made was forgotten if its node missed one listing. The leader now keeps each unrecorded copy until that node lists its files without it.
 - A new leader recomputed a part at once if all recorded replicas lacked it, although its predecessor may have copied it to a node that had not attached yet. Files of earlier terms now wait for `unavailable_timeout` from the start of the term.
 
-The leader logs each lost part with the state of every copy.
+The second fix first waited for ever if no node attached at all, which simulator seed 2113019 found. The leader logs each lost part with the state of every copy.
