@@ -12,7 +12,7 @@ from inspect import getattr_static
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from livehist.shipping.bytecode import list_code_names, list_instructions
+from livehist.shipping.bytecode import list_code_names
 from livehist.shipping.local_modules import is_local_module, is_local_path
 from livehist.shipping.module_variables import is_user_function, iter_variables
 from livehist.shipping.pickling import AnalysisPickler
@@ -127,11 +127,29 @@ def _list_assigned_names(code: CodeType, namespace: dict[str, Any], is_read: boo
     return {name for name in names if (name.removeprefix(".") in read_names) == is_read}
 
 
-def _calls_local_variable(code: CodeType) -> bool:
-    """`PUSH_NULL` precedes the callee up to Python 3.12, and follows it from 3.13 on."""
-    opnames = [item.opname for item in list_instructions(code)]
-    pairs = itertools.pairwise(opnames if sys.version_info < (3, 13) else reversed(opnames))
-    return any(left == "PUSH_NULL" and ("LOAD_FAST" in right or right == "LOAD_DEREF") for left, right in pairs)
+def _list_local_callees(code: CodeType) -> list[str]:
+    """Return the local variables that `code` calls. `PUSH_NULL` precedes one up to Python 3.12, and then follows it."""
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "EXTENDED_ARG"]
+    return [
+        right.argval[-1] if type(right.argval) is tuple else right.argval
+        for left, right in itertools.pairwise(instructions if sys.version_info < (3, 13) else reversed(instructions))
+        if left.opname == "PUSH_NULL" and ("LOAD_FAST" in right.opname or right.opname == "LOAD_DEREF")
+    ]
+
+
+def _is_class_or_runner(value: Any) -> bool:
+    return issubclass(type(value), type) or any(
+        base.__name__ == "Runner" and base.__module__.startswith(("coffea.", "livehist."))
+        for base in type(value).__mro__
+    )
+
+
+def _may_call_local_processor(code: CodeType) -> bool:
+    """The local variables of `code` are known only while it runs, as in a `main` function that submits."""
+    if not (names := _list_local_callees(code)):
+        return False
+    variables = next((frame.f_locals for frame, _ in traceback.walk_stack(None) if frame.f_code is code), {})
+    return not all(_is_class_or_runner(variables.get(name)) for name in names)
 
 
 class ScriptCalls:
@@ -219,7 +237,7 @@ class ScriptCalls:
             or any(not issubclass(type(callee), type | FunctionType | BuiltinFunctionType) for callee in shipped)
             or any(
                 "process" in code.co_names
-                or _calls_local_variable(code)
+                or _may_call_local_processor(code)
                 or _list_assigned_names(code, scope, is_read=True)
                 for code, scope in self.code.items()
                 if code.co_name not in _CONSTRUCTOR_NAMES

@@ -354,6 +354,38 @@ def test_attribute_that_setattr_has_assigned_is_accepted(project, statements):
     assert run_script(project, source + "\nresult = run_query(processor)") == 5
 
 
+@pytest.mark.parametrize(
+    ("statement", "is_accepted"),
+    [
+        ("analysis = processor_class()", True),
+        ("runner = object.__new__(Runner); is_submitted and runner({}, analysis)", True),
+        ("analysis(range(7))", False),
+        pytest.param(
+            "name = arguments.process",
+            True,
+            marks=pytest.mark.xfail(strict=True, reason="the attribute has the name of a processor's method"),
+        ),
+    ],
+)
+def test_local_class_or_runner_of_the_submitting_function_makes_no_trial_call(project, statement, is_accepted):
+    pytest.importorskip("coffea")
+    project.write_file("analysis.py", CONFIGURABLE_ANALYSIS)
+    project.write_file("options.json", '{"scale": 5}')
+    source = f"""
+        import argparse
+        from analysis import *
+        from livehist.coffea import Runner
+        def main(processor_class, arguments, is_submitted=False):
+            analysis = Processor()
+            {statement}
+            load_options(analysis, "options.json")
+            return run_query(analysis)
+        result = main(Processor, argparse.Namespace(process="dy"))
+    """
+    result = run_script(project, source)
+    assert result == 5 if is_accepted else "by a trial call" in result
+
+
 @pytest.mark.parametrize("key", ["os.path.getmtime", "lambda path: pathlib.Path(path).stat().st_mtime_ns"])
 def test_shipped_files_have_the_times_of_the_client(project, key):
     for name, seconds in {"a": 3000, "b": 1000, "c": 2000}.items():
