@@ -23,6 +23,7 @@ from livehist.cached_steps.step_keys import (
     StepHasher,
     list_library_changes,
     list_user_behaviors,
+    list_user_overloads,
 )
 from livehist.cached_steps.step_results import dump_result, index_shared_objects, load_result
 from livehist.events.lazy_record import LazyRecord
@@ -88,7 +89,7 @@ class _Call:
         """Also return the objects that a result shares with the arguments and the code."""
         hasher = StepHasher(context)
         parts = [self.function, self._descriptions, list_user_behaviors(ak.behavior), list_library_changes()]
-        key = hasher.compute_digest(parts)
+        key = hasher.compute_digest([*parts, list_user_overloads()])
         return key, index_shared_objects(self._originals.values(), hasher.user_classes)
 
     def call_function(self) -> Any:

@@ -79,6 +79,21 @@ def list_user_behaviors(behavior: Any) -> list[tuple[str, Any]]:
     return [(ascii(key), item) for key, item, name in modules if name and not _is_library_module(name)]
 
 
+def list_user_overloads() -> list[Any]:
+    """numba compiles the implementation in an `overload` or `overload_method`, although no function names it."""
+    registry = getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None)
+    return (
+        [] if registry is None else _filter_user_overloads(registry, len(registry.functions), len(registry.attributes))
+    )
+
+
+@functools.lru_cache(1)
+def _filter_user_overloads(registry: Any, function_count: int, attribute_count: int) -> list[Any]:
+    templates = registry.functions[:function_count] + registry.attributes[:attribute_count]
+    functions = (getattr(template, "_overload_func", None) for template in templates)
+    return [item for item in functions if type(item) is FunctionType and is_analysis_file(item.__code__.co_filename)]
+
+
 def list_library_changes() -> list[tuple[Variable, Any]]:
     """Return the script's assignments to libraries, whose modules a key has only by name."""
     return [item for item in applied_changes.items() if _is_library_module(item[0].module_name)]

@@ -104,6 +104,30 @@ def test_later_cut_is_a_hit_and_each_edit_of_the_step_is_a_miss(run_script):
         assert (run_script(BASE.replace(*edit)), expected != base) == ((expected, "miss"), True), name
 
 
+@pytest.mark.parametrize(
+    ("registration", "call"), [("overload(scale)", "scale(x)"), ("overload_method(types.Float, 'scale')", "x.scale()")]
+)
+def test_edit_of_a_numba_overload_is_a_miss(run_script, tmp_path, registration, call):
+    helpers = f"""
+from numba import njit, types
+from numba.extending import overload, overload_method
+def scale(x): raise NotImplementedError
+@{registration}
+def implement_scale(x): return lambda x: x * FACTOR
+@njit
+def compute_scale(x): return {call}
+"""
+    source = """
+from step_helpers import compute_scale
+@livehist.cached
+def step(): return compute_scale(1.0)
+def process(events): return step()
+"""
+    for factor, outcome in [(2, "miss"), (2, "hit"), (3, "miss")]:
+        (tmp_path / "step_helpers.py").write_text(helpers.replace("FACTOR", str(factor)))
+        assert run_script(source) == (factor, outcome)
+
+
 def test_modules_files_and_variables_are_in_the_key(run_script, tmp_path):
     source = """
 @livehist.cached
