@@ -24,7 +24,7 @@ def compute_weight(chunks: Iterable[Chunk]) -> int:
 
 def compute_urgent_weight(weight_per_slot: float, seconds_per_weight: float) -> float:
     """Return the weight above which a chunk could prolong a queue of `weight_per_slot`, and so leaves index order."""
-    return max(weight_per_slot / 128, 0.03 / seconds_per_weight)
+    return max(weight_per_slot / constants.WORST_COST_FACTOR, constants.RUN_SECONDS / 2 / seconds_per_weight)
 
 
 def is_slow(seconds: float, expected_seconds: float, is_measured: bool = True) -> bool:

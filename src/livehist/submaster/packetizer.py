@@ -274,8 +274,7 @@ class Packetizer(OutputCollector):
         """The result is one less than a power of 2, so that it changes rarely."""
         if not self._idle_slot_count or (chunk_count := job.unfinished_count) <= 0:
             return 0
-        busy = min(chunk_count, max(1, self.slot_count - self._idle_slot_count))
-        count = -(-self._idle_slot_count // busy) if 3 * self._idle_slot_count >= busy else 0
+        count = max(0, min(self._idle_slot_count, self.slot_count - chunk_count)) // chunk_count
         return min((1 << (count + 1).bit_length() - 1) - 1, MAX_IDLE_SLOTS_PER_CHUNK)
 
     def _announce_idle_slots(self) -> None:

@@ -16,11 +16,11 @@ from livehist.model.subchunks import ChunkDivision, get_depth
 from livehist.tasks import get_time
 from livehist.worker.executors.interface import RunForecast
 
-CALL_SECONDS = 0.5  # A subchunk takes once to twice as long,
+CALL_SECONDS = 1.0  # A subchunk takes once to twice as long,
 FIXED_COST_FACTOR = 10  # and at least this multiple of the fixed cost of a call.
 MIN_DEPTH = 2  # A chunk that would give fewer subchunks stays whole.
 MIN_DIVIDED_SECONDS = CALL_SECONDS * 2**MIN_DEPTH
-SLOW_CALL_SECONDS = 0.75  # A call that has taken this long is timed, unless it was expected to.
+SLOW_CALL_SECONDS = 1.5  # A call that has taken this long is timed, unless it was expected to.
 MIN_PREDICTION_FACTOR = 3  # A running call is killed if it is predicted to take this multiple of its time so far.
 TIMEOUT_DIVISOR = 4  # The subchunks of a chunk that would time out take at most this fraction of `chunk_timeout`.
 TIMED_OUT_DEPTH = 4  # For a chunk that has timed out although its first events are fast.
