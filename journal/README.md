@@ -33,6 +33,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [What a non-local read costs](transfer-cost.md)
 - [Why scans waited on 480 workers](short-queries-under-load.md)
 - [One slow holder of unreplicated files](slow-holders.md)
+- [The site with the most data](fullest-site.md)
 - [Packet size, locality and stragglers](packet-policies.md)
 - [A job's last chunks](last-chunks.md)
 - [Short queries on one large worker](short-queries.md)
