@@ -93,9 +93,10 @@ def is_unstartable(world, history, state):
 
 
 def _has_failed_to_store(world, history, host, timeout):
-    """Return whether injected faults, such as those of its only peer, have failed all of its runs for `timeout`."""
+    """Return whether injected faults have failed all of its runs for `timeout`, and it has only one peer to copy to."""
     runs = [(start, end) for start, end in history.failed_store_runs[host] if start >= history.started_at]
-    if not runs or any(start >= world.faults_end_at for start, _ in runs):
+    has_other_peers = len(world.list_hosts("worker") + world.list_hosts("submaster")) > 2
+    if not runs or has_other_peers or any(start >= world.faults_end_at for start, _ in runs):
         return False
     return runs[-1][1] - runs[0][1] >= timeout
 
