@@ -65,7 +65,7 @@ A root also counted as a slow disk once a run and its duplicate were both overdu
 
 ## The third design: a starved holder stays at its site
 
-On 480 workers, that design completed 167 of 270 queries, and 38 ended `incomplete`. The holder was at no site from about 80 s on. Its counters were not fetched, so the cause comes from the code and the model:
+On 480 workers, that design completed 167 of 270 queries, and 38 ended `incomplete`. By their errors, the holder was mostly at no site from about 80 s on. Its counters were not fetched, so the cause comes from the code and the model:
 
 - After 3 s of silence its sub-master removed it, and it tried the next site's, then another every 1.5 s. Each site chose three new readers with empty caches, and gave it a shard to sum in every 22 MB round.
 - While it was silent, and after any failed read, its chunks could go to every worker of the site. A failed read also made it run chunks again.
