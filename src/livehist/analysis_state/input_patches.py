@@ -195,6 +195,8 @@ def _observe_event(event: str, arguments: tuple[Any, ...]) -> None:
     """Unlike a patch, an audit hook also sees the libraries that hold the original `open`, as numpy does."""
     if event == "open" and (guard := WithheldInputGuard.current):
         guard.opened_files.add_path(arguments[0])
+    elif event == "pickle.find_class" and (guard := WithheldInputGuard.current):
+        guard.opened_files.add_unpickled_name(*arguments)
 
 
 def install_input_patches() -> None:

@@ -42,10 +42,12 @@ class OpenedFiles:
     """`stamps` has each unshipped file by its absolute path, and each shipped Python file by its relative one.
 
     They accumulate over the life of an executor, since a call may use what an earlier one has loaded.
+    So do `unpickled_names`, the module and name of each class or function that a loaded pickle refers to.
     """
 
     def __init__(self, work_directory: Path, files_directory: Path) -> None:
         self.stamps: dict[str, bytes] = {}
+        self.unpickled_names: set[tuple[str, str]] = set()
         self._files_directory = files_directory
         self._shipped_prefixes = _list_prefixes(work_directory, files_directory)
         self._ignored_prefixes = _SYSTEM_PREFIXES + _list_prefixes(
@@ -65,6 +67,10 @@ class OpenedFiles:
                 self._add_stamp(name.removeprefix(prefix))
         elif self.is_unshipped(name) and _is_opened_for_analysis(through_libraries=True):
             self._add_stamp(name)
+
+    def add_unpickled_name(self, module_name: str, name: str) -> None:
+        if (module_name, name) not in self.unpickled_names and _is_opened_for_analysis(through_libraries=True):
+            self.unpickled_names.add((module_name, name))
 
     def is_unshipped(self, path: str) -> bool:
         return is_local_path("", path) and not (

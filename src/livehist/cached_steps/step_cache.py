@@ -21,7 +21,10 @@ from livehist.cached_steps.step_keys import (
     CacheComparison,
     CodeContext,
     StepHasher,
+    compute_definitions_digest,
     list_library_changes,
+    list_patched_methods,
+    list_unpickled_names,
     list_user_behaviors,
     list_user_overloads,
 )
@@ -72,7 +75,7 @@ class _Call:
         for name, array in self._originals.items():
             digest, self._values[name] = self.inputs.observe_array(array, (name,))
             attributes = {key: item for key, item in array.attrs.items() if key not in _DERIVED_ATTRIBUTES}
-            behaviors = list_user_behaviors(array.behavior or {})
+            behaviors = list_user_behaviors(array.behavior or {}), list_patched_methods(array.behavior or {})
             self._descriptions[name] = ak.Array, digest, attributes, behaviors, self._describe_references(array, name)
         self._layouts = {name: self._values[name].layout for name in self._originals}
 
@@ -89,7 +92,7 @@ class _Call:
         """Also return the objects that a result shares with the arguments and the code."""
         hasher = StepHasher(context)
         parts = [self.function, self._descriptions, list_user_behaviors(ak.behavior), list_library_changes()]
-        key = hasher.compute_digest([*parts, list_user_overloads()])
+        key = hasher.compute_digest([*parts, list_patched_methods(ak.behavior), list_user_overloads()])
         return key, index_shared_objects(self._originals.values(), hasher.user_classes)
 
     def call_function(self) -> Any:
@@ -175,8 +178,9 @@ class StepCache:
         ).digest()
         random_key = hashlib.sha256(key + initial_state).digest()  # For a call that draws numbers.
         for content in filter(None, map(self._storage.load_entry, (key, random_key))):
-            trace, stamps, result_content = pickle.loads(content)
-            if self._context.opened_files.adopt_stamps(stamps) and call.inputs.matches_trace(trace):
+            trace, stamps, definitions, result_content = pickle.loads(content)
+            is_unchanged = self._context.opened_files.adopt_stamps(stamps) and self._matches_definitions(*definitions)
+            if is_unchanged and call.inputs.matches_trace(trace):
                 self._usage.step_hit_count += 1
                 return load_result(result_content, shared_objects)
         with enter_streams():
@@ -193,6 +197,12 @@ class StepCache:
 
         return self._store_result(key, call, result, shared_objects, has_side_effects)
 
+    def _matches_definitions(self, names: list[tuple[str, str]], digest: bytes) -> bool:
+        try:
+            return compute_definitions_digest(names, self._context) == digest
+        except Exception:  # An edit has removed one of `names`.
+            return False
+
     def _store_result(
         self,
         key: bytes,
@@ -206,7 +216,9 @@ class StepCache:
             if has_side_effects():
                 raise ValueError("it modifies an argument or a variable")
             result_content = dump_result(result, shared_objects)
-            content = pickle.dumps((call.inputs.build_trace(), self._context.opened_files.stamps, result_content))
+            names, stamps = list_unpickled_names(self._context), self._context.opened_files.stamps
+            definitions = names, compute_definitions_digest(names, self._context)
+            content = pickle.dumps((call.inputs.build_trace(), stamps, definitions, result_content))
             if len(content) > MAX_ENTRY_BYTES:
                 raise ValueError(f"its result for one chunk exceeds {MAX_ENTRY_BYTES >> 20} MiB")
             result = load_result(result_content, shared_objects)

@@ -3,6 +3,8 @@
 import dis
 import functools
 import importlib
+import operator
+import os
 import re
 import sys
 from collections.abc import Callable, Collection, Sequence
@@ -14,6 +16,7 @@ import awkward as ak
 import cloudpickle
 import xxhash
 
+from livehist.analysis_state.environment import SCRATCH_VARIABLES
 from livehist.analysis_state.opened_files import OpenedFiles
 from livehist.model.failures import is_analysis_file
 from livehist.shipping.bytecode import iter_code_objects, iter_imports
@@ -27,6 +30,8 @@ from livehist.shipping.value_digests import list_members
 MAX_NESTED_FIELD_COUNT = 200
 _REFLECTING_GLOBALS = frozenset({"eval", "exec", "globals", "__import__", "numexpr"})
 _REFLECTING_NAMES = frozenset({"import_module", "modules", "query", "f_globals", "__subclasses__", "getsource"})
+_ENVIRONMENT_NAMES = frozenset({"environ", "expandvars", "getenv"})
+_EXECUTOR_VARIABLES = frozenset(map(os.fsencode, (*SCRATCH_VARIABLES, "NUMBA_CACHE_DIR", "TZ")))
 _LOADER_MODULE = re.compile(r"(runpy|pkgutil|pydoc|_frozen_importlib\w*|importlib(?!\.(resources|metadata)))(\.|$)")
 _LOADER_BUILTINS = frozenset({"eval", "exec", "__import__"})
 _HEAP_TYPE_FLAG = 1 << 9
@@ -79,6 +84,40 @@ def list_user_behaviors(behavior: Any) -> list[tuple[str, Any]]:
     return [(ascii(key), item) for key, item, name in modules if name and not _is_library_module(name)]
 
 
+def list_patched_methods(behavior: Any) -> list[Any]:
+    """Return the user's functions that were assigned to the classes of arrays, as in `JetArray.is_good = ...`."""
+    classes = dict.fromkeys([ak.Array, ak.Record, *(item for item in behavior.values() if isinstance(item, type))])
+    return [
+        item
+        for base in dict.fromkeys(base for owner in classes for base in owner.__mro__)
+        for item in _list_patches(base)
+    ]
+
+
+@functools.cache
+def _list_patches(owner: type) -> list[Any]:
+    patches = []
+    for name, member in vars(owner).items() if _is_library_module(owner.__module__) else ():
+        function = member.fget if isinstance(member, property) else getattr(member, "__func__", member)
+        if type(function) is FunctionType and is_analysis_file(function.__globals__.get("__file__", "<cell>")):
+            # After `functools.wraps`, `function` has the library's name, by which alone it would be hashed.
+            renamed = FunctionType(function.__code__, function.__globals__, closure=function.__closure__)
+            patches.append((owner.__qualname__, name, renamed, list_members(function)))
+    return patches
+
+
+def compute_definitions_digest(names: Sequence[tuple[str, str]], context: CodeContext) -> bytes:
+    """Hash the classes and functions that `list_unpickled_names` has returned, perhaps in an earlier executor."""
+    definitions = [operator.attrgetter(name)(importlib.import_module(module_name)) for module_name, name in names]
+    return StepHasher(context).compute_digest(definitions)
+
+
+def list_unpickled_names(context: CodeContext) -> list[tuple[str, str]]:
+    """A model from a pickle runs the methods of the user's class, although no function names it."""
+    names = context.opened_files.unpickled_names
+    return sorted(item for item in names if item[0] in sys.modules and not _is_library_module(item[0]))
+
+
 def list_user_overloads() -> list[Any]:
     """numba compiles the implementation in an `overload` or `overload_method`, although no function names it."""
     registry = getattr(sys.modules.get("numba.core.typing.templates"), "builtin_registry", None)
@@ -97,6 +136,12 @@ def _filter_user_overloads(registry: Any, function_count: int, attribute_count: 
 def list_library_changes() -> list[tuple[Variable, Any]]:
     """Return the script's assignments to libraries, whose modules a key has only by name."""
     return [item for item in applied_changes.items() if _is_library_module(item[0].module_name)]
+
+
+def _list_environment_variables() -> list[tuple[bytes, bytes]]:
+    """The analysis may have set some. Iterating `os.environ` itself is refused if the client has withheld any."""
+    items = os.environ._data.items()  # type: ignore[attr-defined]
+    return sorted(item for item in items if item[0] not in _EXECUTOR_VARIABLES)
 
 
 class _HashWriter:
@@ -183,6 +228,7 @@ class StepHasher(cloudpickle.Pickler):
             *parts,
             {name: variables[name] for name in names if name in variables},
             list(map(importlib.import_module, shipped_names)),
+            ascii(_list_environment_variables()) if _ENVIRONMENT_NAMES & attribute_names else None,
             self._context.code_digest if is_reflecting or any(map(_LOADER_MODULE.match, imported_names)) else None,
         ]
 

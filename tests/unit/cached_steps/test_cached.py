@@ -128,6 +128,73 @@ def process(events): return step()
         assert run_script(source) == (factor, outcome)
 
 
+@pytest.mark.parametrize("decorator", ["", "@functools.cache"])
+def test_edit_of_the_class_of_an_unpickled_model_is_a_miss(run_script, tmp_path, decorator):
+    source = f"""
+import pickle, step_helpers
+with open("model.pkl", "wb") as file: pickle.dump(step_helpers.Model(), file)
+os.utime("model.pkl", (1000, 1000))
+{decorator}
+def load_model():
+    with open("model.pkl", "rb") as file: return pickle.load(file)
+@livehist.cached
+def step(): return load_model().predict()
+def process(events): return step() + step_helpers.OFFSET
+"""
+    for score, offset, outcome in [(2, 0, "miss"), (2, 10, "hit"), (3, 10, "miss")]:
+        helpers = f"SCORE, OFFSET = {score}, {offset}\nclass Model:\n    def predict(self): return SCORE"
+        (tmp_path / "step_helpers.py").write_text(helpers)
+        assert run_script(source, files=["model.pkl"]) == (score + offset, outcome)
+
+
+@pytest.mark.parametrize(
+    ("patch", "expression"),
+    [
+        ("nanoaod.JetArray.factor = property(lambda jets: FACTOR)", "jets.factor"),
+        (
+            "nanoaod.Jet.delta_r = functools.wraps(nanoaod.Jet.delta_r)(lambda jets, others: FACTOR)",
+            "jets.delta_r(jets)",
+        ),
+        pytest.param(
+            "hist.Hist.get_factor = lambda histogram: FACTOR",
+            "hist.Hist.new.Reg(1, 0, 1).Double().get_factor()",
+            marks=pytest.mark.xfail(strict=True, reason="only the classes of arrays are searched for patches"),
+        ),
+    ],
+)
+def test_edit_of_a_method_that_a_module_assigns_to_a_library_is_a_miss(events_path, tmp_path, patch, expression):
+    """A subprocess, since the patch would otherwise remain for other tests."""
+    source = f"""
+import hist, pathlib, sys
+sys.dont_write_bytecode, NanoAODSchema.warn_missing_crossrefs = True, False
+@livehist.cached
+def step(jets): return {expression}
+def process(events):
+    import step_helpers
+    return {{"factor": step(events.Jet)}}
+imports = "import functools, hist\\nfrom coffea.nanoevents.methods import nanoaod\\n"
+for factor in (2, 2, 30):
+    pathlib.Path("step_helpers.py").write_text(f"{{imports}}FACTOR = {{factor}}\\n" + {patch!r})
+    view = livehist.run_local(ProcessorAnalysis(process, NanoAODSchema), {str(events_path)!r})
+    print(view.outputs["factor"], view.info.usage.step_hit_count)
+"""
+    (tmp_path / "script.py").write_text(HEADER + source)
+    output = subprocess.check_output([sys.executable, "script.py"], cwd=tmp_path, text=True, timeout=300)
+    assert output.splitlines() == ["2 0", "2 1", "30 0"]
+
+
+def test_environment_variable_that_the_analysis_sets_is_in_the_key(run_script):
+    source = """
+@livehist.cached
+def step(): return int(os.getenv("STEP_YEAR"))
+def process(events):
+    os.environ["STEP_YEAR"] = "{year}"
+    return step()
+"""
+    for year, outcome in [(2017, "miss"), (2017, "hit"), (2018, "miss")]:
+        assert run_script(source.format(year=year)) == (year, outcome)
+
+
 def test_modules_files_and_variables_are_in_the_key(run_script, tmp_path):
     source = """
 @livehist.cached
