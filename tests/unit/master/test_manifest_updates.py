@@ -35,7 +35,9 @@ async def update_manifests(put_blob, restarts_jobs=True):
     query.on_new_manifest = Mock()
     references = ReferenceIndex(SimpleNamespace(get_manifest=get_manifest, list_entries=list), None)
     references._list_resumable_queries = lambda: [query]
-    manager = DerivedManager(store, SimpleNamespace(has_job=None), references, None, TaskSet(), lambda _: None)
+    manager = DerivedManager(
+        store, SimpleNamespace(has_job=None, is_inherited=None), references, None, TaskSet(), lambda _: None
+    )
     manager._steps = Mock()
     old_blobs = frozenset(info.manifest_blob for info in datasets)
     await manager._execute_command(UpdateManifests("writer", old_blobs, dict.fromkeys("ab", ("new",)), restarts_jobs))

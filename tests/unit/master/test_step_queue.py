@@ -41,7 +41,7 @@ def test_inventory_has_one_record_for_all_manifests_that_agree_on_a_file():
         references = ReferenceIndex(SimpleNamespace(get_manifest=get_manifest), None)
         store, stores = SimpleNamespace(confirm_leadership=call_store), SimpleNamespace(call_store=call_store)
         derived = manager.DerivedManager(
-            store, SimpleNamespace(has_job=None), references, stores, TaskSet(), lambda _: None
+            store, SimpleNamespace(has_job=None, is_inherited=None), references, stores, TaskSet(), lambda _: None
         )
         blobs = frozenset(["new", *map(str, range(100))])
         return await derived._take_inventory(TakeInventory("query", References("user", blobs), set()))
