@@ -34,6 +34,7 @@ MAX_PART_BYTES = 32 << 20
 MIN_URGENT_PART_BYTES = 2 << 20
 URGENT_PART_COUNT = 32  # Each part costs a call per hop and two fsyncs per disk, so other partials have large ones.
 MAX_CONCURRENT_PARTS = 3  # That are being encoded, of one partial.
+MAX_CONCURRENT_DECODES = 3
 
 T = TypeVar("T")
 
@@ -193,12 +194,15 @@ class ResultStore:
 
         async def add_part(index: int) -> int:
             content, is_last = (await read_part(index + 1)).content, index + 2 == count
+            for earlier_index in range(index * is_last):
+                await feed.get_part(earlier_index)
             if isinstance(decoded, Partial):
                 return await _call_with_buffer(content, lambda part: decoded.add_parts([part], is_last))
             assert self._pool is not None
             return await self._pool.add_part(owner, decoded, content, is_last)
 
-        return _attach_feeds(decoded, {source_id: PartStream.start_producer(count - 1, add_part, 1)})
+        feed = PartStream.start_producer(count - 1, add_part, MAX_CONCURRENT_DECODES)
+        return _attach_feeds(decoded, {source_id: feed})
 
     async def _derive_partial(
         self, owner: str, function: Callable[..., PartialHandle], handles: Sequence[PartialHandle], *arguments: object

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
@@ -16,7 +16,7 @@ from livehist.model.derived import REFERENCE_BYTES, PartsByTarget, merge_parts
 from livehist.model.derived_values import assign_shared_files
 from livehist.model.queries import QueryInfo
 from livehist.model.view import View
-from livehist.outputs.arrays.segmented import SegmentedArray
+from livehist.outputs.arrays.segmented import SegmentedArray, map_in_threads
 from livehist.outputs.encoding.partial_codec import (
     PartEncoder,
     PartialFields,
@@ -30,6 +30,8 @@ from livehist.outputs.kernels.object_code import KernelGroup
 from livehist.outputs.nodes.mapping import DictNode
 from livehist.outputs.tree import Outputs
 from livehist.system.garbage_collection import pause_garbage_collection
+
+MIN_PARALLEL_PART_COUNT = 16
 
 
 class OverlapError(LivehistError):
@@ -116,15 +118,17 @@ class Partial:
             (coverage, root, splits, moments_root, derived), reader = decode_first_part(buffer, source_id)
         return cls(coverage, Outputs(root), splits, Outputs(moments_root), derived, reader)
 
-    def add_parts(self, parts: Iterable[Buffer], is_last: bool) -> int:
-        """Return the number of segments that have arrived. Copies and sums of this partial receive them too."""
+    def add_parts(self, parts: Sequence[Buffer], is_last: bool) -> int:
+        """Return the position after that of their last segment. Copies and sums of this partial receive them too.
+
+        Calls may overlap, except for the one that `is_last`.
+        """
         reader = self._segment_reader
         assert reader is not None
-        for part in parts:
-            decode_later_part(reader, part)
+        end_positions = map_in_threads(functools.partial(decode_later_part, reader), parts, MIN_PARALLEL_PART_COUNT)
         if is_last:
             reader.check_complete()
-        return reader.read_count
+        return max(end_positions, default=0)
 
 
 def _build_user_outputs(outputs: Outputs, plan: ChunkPlan) -> Any:

@@ -6,8 +6,10 @@ See journal/segmented-partials.md.
 import functools
 import itertools
 import os
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import numpy as np
 
@@ -38,8 +40,12 @@ _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
 _THREAD_COUNT = min(4, os.cpu_count() or 1)
 _MIN_PARALLEL_ADDENDS = 2  # With fewer per segment, handing over the GIL costs more than threads gain.
+_MIN_PARALLEL_SOURCE_COUNT = 64  # Of the segments that a projection or a move of rows decodes.
 _MIN_UNROUNDED_COUNT = 64  # Of segments.
 _MAX_UNROUNDED_SIZE_RATIO = 1.2  # Rounding runs at five times the speed of a 1 Gbit/s link, so it must save a fifth.
+
+S = TypeVar("S")
+T = TypeVar("T")
 
 
 class SegmentedArray(ExactArray):
@@ -123,14 +129,18 @@ class SegmentedArray(ExactArray):
         if (np.diff(rows.columns) < 0).any():
             total.add_rows(targets, self.to_dense(), rows)
             return
-        locator = _RowLocator(rows)
-        for index in self.addends_by_index.keys() & locator.list_segment_indexes():
+        locator, lock = _RowLocator(rows), threading.Lock()
+
+        def add_segment(index: int) -> None:
             start = index * SEGMENT_LENGTH
             if blocks := list(locator.iter_blocks(start, start + SEGMENT_LENGTH)):
-                with borrow_sum(self.addends_by_index[index], build_full_mask(self.length - start)) as values:
+                with borrow_sum(self.addends_by_index[index], build_full_mask(self.length - start)) as values, lock:
                     for row_indexes, columns in blocks:
                         block_rows = _slice_rows(rows, row_indexes, columns, start)
                         total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
+
+        indexes = sorted(self.addends_by_index.keys() & locator.list_segment_indexes())
+        map_in_threads(add_segment, indexes, _MIN_PARALLEL_SOURCE_COUNT)
 
     def round(self) -> "SegmentedArray":
         """A very long array keeps its packed sums exact unless rounding shrinks a sample of the available ones."""
@@ -203,13 +213,19 @@ class SegmentedArray(ExactArray):
             self._append_array(convert_window(window), start // SEGMENT_LENGTH)
 
 
+def map_in_threads(function: Callable[[S], T], items: Sequence[S], min_count: int) -> list[T]:
+    """Fewer than `min_count` items use the calling thread."""
+    if _THREAD_COUNT == 1 or len(items) < min_count:
+        return list(map(function, items))
+    with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
+        return list(pool.map(function, items))
+
+
 def resolve_segments(segments: Sequence[Segment]) -> list[ArraySegment]:
     sums = [
         item for item in segments if isinstance(item, ComputedSegment) and len(item.addends) >= _MIN_PARALLEL_ADDENDS
     ]
-    if _THREAD_COUNT > 1 and len(sums) > 1:
-        with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
-            list(pool.map(ComputedSegment.resolve, sums))
+    map_in_threads(ComputedSegment.resolve, sums, min_count=2)
     return [segment.resolve() for segment in segments]
 
 

@@ -284,9 +284,9 @@ def decode_first_part(buffer: Buffer, source_id: int) -> tuple[PartialFields, Se
         return _decode_first_part(data, source_id)
 
 
-def decode_later_part(segments: SegmentReader, buffer: Buffer) -> None:
+def decode_later_part(segments: SegmentReader, buffer: Buffer) -> int:
     with _open_content(buffer) as data:
-        segments.read_groups(SectionReader(data))
+        return segments.read_groups(SectionReader(data))
 
 
 def _decode_first_part(data: memoryview, source_id: int) -> tuple[PartialFields, SegmentReader]:

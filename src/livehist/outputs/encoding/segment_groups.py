@@ -5,6 +5,7 @@ that of the head, and the table has those of the segments, so a group fits no ot
 """
 
 import struct
+import threading
 from collections.abc import Sequence
 
 import msgspec
@@ -55,41 +56,50 @@ def encode_group(segments: Sequence[ArraySegment], first_position: int, head_che
 
 
 class SegmentReader:
-    """Supplies `segments` in order. They stay encoded, and each is validated first, so that no merge fails halfway."""
+    """Supplies `segments`. They stay encoded, and each is validated first, so that no merge fails halfway.
+
+    Several threads may read groups at once.
+    """
 
     def __init__(self, segments: list[ArrivingSegment], head_checksum: int, decoded_size: int) -> None:
-        self.read_count = 0
-        self._missing = segments[::-1]  # A sum frees its addends, so the others are not kept here.
+        self._missing = dict(enumerate(segments))  # A sum frees its addends, so the others are not kept here.
         self._head_checksum = head_checksum
         self._decoded_size = decoded_size
+        self._lock = threading.Lock()
 
     def check_complete(self) -> None:
+        """Every read must have returned."""
         check_format(not self._missing, "size")
 
-    def read_groups(self, reader: SectionReader) -> None:
+    def read_groups(self, reader: SectionReader) -> int:
+        """Return the position after that of the last segment."""
+        end_position = 0
         while reader.remaining:
             magic, table_size, checksum = _PREFIX.unpack(reader.read_section(_PREFIX.size))
             table = reader.read_section(table_size)
             check_format(magic == _MAGIC and checksum == compute_checksum([table], self._head_checksum), "checksum")
-            self.read_segments(msgspec.msgpack.decode(table, type=list[SegmentRecord]), reader)
+            self.read_segments(records := msgspec.msgpack.decode(table, type=list[SegmentRecord]), reader)
+            end_position = records[-1].position + 1 if records else end_position
+        return end_position
 
     def read_segments(self, records: Sequence[SegmentRecord], reader: SectionReader) -> None:
-        self._decoded_size += sum(record.array.decoded_size for record in records)
+        with self._lock:
+            self._decoded_size += sum(record.array.decoded_size for record in records)
         if self._decoded_size > MAX_DECODED_BYTES:
             raise ProtocolError(
                 f"the partial expands to {self._decoded_size:,} bytes; the limit is {MAX_DECODED_BYTES:,} bytes"
             )
         for start in range(0, len(records), MAX_BATCH_LENGTH):
-            batch = enumerate(records[start : start + MAX_BATCH_LENGTH])
-            validate_segments(segments := [self._read_segment(offset, record, reader) for offset, record in batch])
-            for segment in segments:
-                self._missing.pop().segment = segment
-                self.read_count += 1
+            batch = [self._read_segment(record, reader) for record in records[start : start + MAX_BATCH_LENGTH]]
+            validate_segments([segment for _, segment in batch])
+            for arriving, segment in batch:
+                arriving.segment = segment
 
-    def _read_segment(self, offset: int, record: SegmentRecord, reader: SectionReader) -> ArraySegment:
-        """`offset` counts from the first missing segment."""
-        check_format(record.position == self.read_count + offset and offset < len(self._missing), "segment position")
-        arriving, size = self._missing[-1 - offset], compute_padded_size(record.array.list_section_sizes())
+    def _read_segment(self, record: SegmentRecord, reader: SectionReader) -> tuple[ArrivingSegment, ArraySegment]:
+        if (arriving := self._missing.pop(record.position, None)) is None:
+            raise ProtocolError(f"malformed partial: segment position {record.position} is unknown or repeated")
+        size = compute_padded_size(record.array.list_section_sizes())
         check_format(0 < arriving.tile_count == count_tiles(record.array.length), "tile count")
         check_format(size <= len(reader.remaining), "size")
-        return ArraySegment.from_buffer(arriving.mask, record.array, reader.read_section(size), record.checksum)
+        data = reader.read_section(size)
+        return arriving, ArraySegment.from_buffer(arriving.mask, record.array, data, record.checksum)
