@@ -125,7 +125,8 @@ class Partial:
         """
         reader = self._segment_reader
         assert reader is not None
-        end_positions = map_in_threads(functools.partial(decode_later_part, reader), parts, MIN_PARALLEL_PART_COUNT)
+        is_parallel = len(parts) >= MIN_PARALLEL_PART_COUNT
+        end_positions = map_in_threads(functools.partial(decode_later_part, reader), parts, is_parallel)
         if is_last:
             reader.check_complete()
         return max(end_positions, default=0)

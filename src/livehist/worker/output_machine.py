@@ -17,6 +17,7 @@ from livehist.model.queries import ChunkFailure
 from livehist.outputs.partial import Partial, merge_partials
 
 MAX_ATTACHED_PARTIAL_BYTES = 32 * 1024
+MIN_STREAMED_SUM_BYTES = 100_000_000  # A job's last partials of this size are summed only during their delivery.
 
 
 @dataclass(slots=True)
@@ -228,7 +229,9 @@ class OutputMachine:
             if job.buffer.is_due and (merge := job.buffer.take_all()):
                 job.deliveries.append(merge)
                 commands.append(Deliver(merge, submaster_address, job.is_streamed))
-            elif merge := job.buffer.start_merge():
+            elif (job.has_work or job.buffer.ready_bytes < MIN_STREAMED_SUM_BYTES) and (
+                merge := job.buffer.start_merge()
+            ):
                 commands.append(merge)
         return commands
 

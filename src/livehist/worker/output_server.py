@@ -23,6 +23,7 @@ from livehist.merging.store import ResultStore, choose_part_bytes
 from livehist.merging.transfer import deliver_partial
 from livehist.model.job_directives import Contribution
 from livehist.model.node_messages import DeliverPartial, GetShard, ShardSum, ShardTree, SumShard
+from livehist.outputs.arrays.segmented import defer_sums
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.shards import split_partial
 from livehist.tasks import TaskSet, get_time, run_all, run_in_thread_if_large, run_with_background
@@ -50,9 +51,10 @@ def _encode_shards(partial: Partial, contribution: Contribution) -> list[Encoded
     return shards if max(shard.estimate_bytes() for shard in shards) <= contribution.max_shard_bytes else []
 
 
-async def _merge_in_thread(partials: list[Partial]) -> Partial:
+async def _merge_in_thread(partials: list[Partial], is_deferred: bool = False) -> Partial:
+    merge = defer_sums()(merge_partials) if is_deferred else merge_partials
     inputs = (partials.pop(0) for _ in range(len(partials)))  # Each is freed once it has been added.
-    return await run_in_thread_if_large(sum(partial.byte_count for partial in partials), merge_partials, inputs)
+    return await run_in_thread_if_large(sum(partial.byte_count for partial in partials), merge, inputs)
 
 
 class OutputServer:
@@ -169,7 +171,8 @@ class OutputServer:
 
     async def _deliver_partial(self, merge: Merge[Partial], address: str, is_streamed: bool) -> None:
         """If the delivery fails, the partial is dropped, and the sub-master issues its chunks again."""
-        if (partial := await perform_merge(self._machine, merge, _merge_in_thread)) is not None:
+        merge_lazily = functools.partial(_merge_in_thread, is_deferred=True)
+        if (partial := await perform_merge(self._machine, merge, merge_lazily)) is not None:
             with isolate_merge_errors(self._machine, merge):
                 encoded = await self._results.encode(merge.job_id, partial, is_urgent=is_streamed)
                 del partial

@@ -148,6 +148,20 @@ def test_part_of_a_sum_is_encoded_before_the_later_parts_of_its_addends_arrive(s
     asyncio.run(run())
 
 
+def test_sum_is_complete_only_after_a_part_that_later_ones_have_overtaken(store):
+    async def run():
+        encoded, deliver_part = start_transfer(create_partial({"values": create_values(2 * BULK, 0)}))
+        completion = asyncio.create_task(wait_until_complete(total := await store.merge("query", [encoded])))
+        for index in range(2, encoded.parts.count):
+            deliver_part(index)
+        assert not (await asyncio.wait([completion], timeout=0.2))[0]
+        deliver_part(1)
+        await completion
+        assert np.array_equal((await read_outputs(store, total))["values"], create_values(2 * BULK, 0))
+
+    asyncio.run(run())
+
+
 def test_rows_in_another_order_are_merged_once_they_have_arrived(store):
     def fill_rows(names):
         histogram = hist.Hist.new.StrCat(names, growth=True).Reg(BULK, 0, 1).Double()

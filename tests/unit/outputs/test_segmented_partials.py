@@ -12,6 +12,8 @@ from livehist.errors import ProtocolError
 from livehist.model.client_messages import OutputSelection
 from livehist.model.codec import count_bytes
 from livehist.outputs.arrays.segment import SEGMENT_LENGTH
+from livehist.outputs.arrays.segmented import defer_sums
+from livehist.outputs.encoding.partial_codec import PartEncoder
 from livehist.outputs.partial import Partial, merge_partials
 from livehist.outputs.shards import join_shards, split_partial
 from livehist.system import spool
@@ -97,6 +99,37 @@ def test_projection_equals_that_of_the_dense_array(axes):
     assert (
         transmit_partial(partial).outputs.select(selections).to_user() == partial.outputs.select(selections).to_user()
     )
+
+
+@pytest.mark.parametrize("dense", [False, True])
+def test_batches_of_segments_are_exact_in_every_operation(any_budget, dense):
+    """The array has enough segments for batches and threads, and their filled tiles differ."""
+    generator, shape = np.random.default_rng(0), (66 * SEGMENT_LENGTH // 1000, 1000)
+    histograms = [hist.Hist.new.Int(0, shape[0], flow=False).Int(0, shape[1], flow=False).Double() for _ in range(3)]
+    for histogram, occupancy in zip(histograms, [1, 0.3, 0.01], strict=True):
+        is_filled = generator.random(shape[1]) < occupancy
+        histogram.view()[...] = generator.lognormal(0, 10, shape) * is_filled
+    with defer_sums():
+        total = merge_partials(
+            receive_partial(create_partial({"h": item}, rank), dense=dense) for rank, item in enumerate(histograms)
+        )
+    array = next(iter(total.outputs.root.entries.values())).node.total
+    assert set(map(len, array.addends_by_index.values())) >= {2, 3}
+    expected, selections = sum_densely([{"h": item} for item in histograms]), [OutputSelection(("h",), (7, "keep"))]
+    expected_slice = list(map(math.fsum, np.transpose([item.values()[7] for item in histograms]).tolist()))
+    assert total.outputs.select(selections).to_user()["h"].values().tolist() == expected_slice
+    for outputs in total.outputs.round(), total.outputs:
+        assert receive_partial(Partial(outputs=outputs)).outputs.to_user() == expected.to_user()
+
+
+def test_parts_are_decoded_in_parallel_and_each_is_required_once():
+    values = np.random.default_rng(0).random(20 * SEGMENT_LENGTH)
+    encoder = PartEncoder(create_partial(values).fields, part_bytes=1)
+    head, *parts = (b"".join(encoder.encode_part(index)) for index in range(21))
+    assert np.array_equal(Partial.decode(head, *reversed(parts)).outputs.to_user(), values)
+    for invalid_parts in parts[1:], [*parts, parts[3]], [parts[3], *parts[1:]]:
+        with pytest.raises(ProtocolError):
+            Partial.decode(head, *invalid_parts)
 
 
 def test_merging_into_a_copy_leaves_the_original_unchanged(any_budget):

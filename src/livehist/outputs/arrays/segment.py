@@ -1,7 +1,7 @@
 """One megabyte of a large exact array: the unit of checksums, merging and spilling."""
 
-import contextlib
 import functools
+import itertools
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from livehist.errors import LivehistError
-from livehist.model.codec import Buffer
+from livehist.model.codec import Buffer, count_bytes
 from livehist.outputs.arrays.exact import MIN_PACKED_LENGTH, ExactArray
 from livehist.outputs.encoding.array_codec import (
     ArrayRecord,
@@ -21,15 +21,15 @@ from livehist.outputs.encoding.array_codec import (
     validate_arrays,
 )
 from livehist.outputs.encoding.sections import SectionReader, pad_sections
-from livehist.outputs.kernels.calls import TILE_LENGTH, Rows, find_filled_rows
+from livehist.outputs.kernels.calls import TILE_LENGTH, Rows, find_filled_rows, join_buffers
 from livehist.outputs.nodes.base import check_format
 from livehist.system.checksum import compute_checksum, verify_spilled_buffers
-from livehist.system.spool import release_pages, store_buffers, track_memory
+from livehist.system.spool import allocate_heap_buffer, has_memory, release_pages, store_buffers, track_memory
 
 SEGMENT_TILE_COUNT = 1024
 SEGMENT_LENGTH = SEGMENT_TILE_COUNT * TILE_LENGTH
 _TILE_OFFSETS = np.arange(0, SEGMENT_LENGTH, TILE_LENGTH)
-MAX_BATCH_LENGTH = 8  # Addends that are decoded together, with one hand-over of the GIL per step.
+MAX_BATCH_LENGTH = 8  # Segments that are decoded or packed together, with one hand-over of the GIL per step.
 _MAX_GATHERED_FRACTION = 0.75  # With more filled tiles, omitting the others saves less than the copy costs.
 
 TileMask = NDArray[np.bool_]  # Of `SEGMENT_TILE_COUNT` items.
@@ -75,9 +75,6 @@ class Tiles(NamedTuple):
         """A dense segment shares the memory of `values`."""
         [content] = encode_arrays([self.values], dense)
         return ArraySegment(self.mask, content, pad_sections(content.sections))
-
-    def pack(self, array_bytes: int) -> "ArraySegment":
-        return self.encode(dense=False).store(array_bytes)
 
 
 @dataclass(eq=False)
@@ -168,19 +165,31 @@ class ArrivingSegment(_DeferredSegment):
 
 
 class ComputedSegment(_DeferredSegment):
-    """`convert(addends)`, which the first thread that needs it computes. The addends are then freed."""
+    """`convert([addends])[0]`, which the first thread that needs it computes. The addends are then freed."""
 
-    def __init__(self, addends: "Addends", convert: "Callable[[Addends], ArraySegment]") -> None:
+    def __init__(self, addends: "Addends", convert: "Conversion") -> None:
         super().__init__(_unite_masks(addends))
         self.addends = addends
-        self._convert = convert
+        self.convert = convert
         self._lock = threading.Lock()
 
     def resolve(self) -> ArraySegment:
         with self._lock:
             if self.segment is None:
-                self.segment, self.addends = self._convert(self.addends), ()
+                [self.segment], self.addends = self.convert([self.addends]), ()
         return self.segment
+
+    @staticmethod
+    def resolve_batch(batch: "Sequence[ComputedSegment]") -> None:
+        """Skip those that another thread is computing. All must have the same `convert`."""
+        locked = [item for item in batch if item._lock.acquire(blocking=False)]
+        try:
+            if pending := [item for item in locked if item.segment is None]:
+                for item, segment in zip(pending, batch[0].convert([item.addends for item in pending]), strict=True):
+                    item.segment, item.addends = segment, ()
+        finally:
+            for item in locked:
+                item._lock.release()
 
     def list_missing(self) -> list[ArrivingSegment]:
         return list_missing_segments(self.addends)
@@ -188,6 +197,7 @@ class ComputedSegment(_DeferredSegment):
 
 Segment = ArraySegment | ArrivingSegment | ComputedSegment
 Addends = tuple[Segment, ...]
+Conversion = Callable[[Sequence[Addends]], list[ArraySegment]]
 
 
 def validate_segments(segments: Sequence[ArraySegment]) -> None:
@@ -206,47 +216,69 @@ def _unite_masks(segments: Sequence[Segment]) -> TileMask:
     return functools.reduce(np.logical_or, {segment.mask.tobytes(): segment.mask for segment in segments}.values())
 
 
-def sum_segments(addends: Sequence[Segment], mask: TileMask | None = None) -> Tiles:
-    """Return the sum in new memory. `mask` must include the tiles of all `addends`, and is their union by default."""
-    mask, segments = _unite_masks(addends) if mask is None else mask, [addend.resolve() for addend in addends]
-    total = ExactArray(TILE_LENGTH * mask.tobytes().count(True))
-    segments = sorted(segments, key=lambda segment: segment.content.record.decoded_size, reverse=True)
-    for start in range(0, len(segments), MAX_BATCH_LENGTH):
-        batch = segments[start : start + MAX_BATCH_LENGTH]
-        arrays = map(_pad_last_tile, decode_arrays([segment.read_content() for segment in batch]))
-        for segment, values in zip(batch, arrays, strict=True):
+def iter_sums(sums: Sequence[Addends], masks: Sequence[TileMask], is_borrowed: bool = False) -> Iterator[ExactArray]:
+    """Yield the tiles `masks[i]` of the sum of `sums[i]`. They must include the tiles of all its addends.
+
+    The memory is new unless `is_borrowed`. The caller then only reads it, and calls `release_addends` afterwards.
+    """
+    resolved = [
+        sorted((addend.resolve() for addend in addends), key=lambda item: -item.content.record.decoded_size)
+        for addends in sums
+    ]
+    decoded = _iter_decoded([segment for segments in resolved for segment in segments])
+    for segments, mask in zip(resolved, masks, strict=True):
+        total = ExactArray(TILE_LENGTH * mask.tobytes().count(True))
+        for segment, values in zip(segments, decoded, strict=False):
             if values.length < total.length:
                 rows = Rows(_TILE_OFFSETS[: values.length // TILE_LENGTH], TILE_LENGTH)
                 total.add_rows(TILE_LENGTH * np.flatnonzero(segment.mask[mask]), values, rows)
             elif total.buffers or total.carries is not None or values.carries is not None:
                 total.add(values)
             else:
-                total = values if segment.content.record.packed_sizes else values.copy()
+                needs_copy = not (segment.content.record.packed_sizes or (is_borrowed and len(segments) == 1))
+                total = values.copy() if needs_copy else values
             segment.release_pages()
-    return Tiles(mask, total)
+        yield total
 
 
-@contextlib.contextmanager
-def borrow_sum(segments: Sequence[Segment], mask: TileMask) -> Iterator[ExactArray]:
-    """Like `sum_segments`, for a caller that only reads the values, so that a single segment needs no copy."""
-    if len(segments) > 1 or not np.array_equal(segments[0].mask, mask):
-        yield sum_segments(segments, mask).values
-    else:
-        yield _pad_last_tile(decode_arrays([segments[0].resolve().read_content()])[0])
-        segments[0].resolve().release_pages()
+def _iter_decoded(segments: Sequence[ArraySegment]) -> Iterator[ExactArray]:
+    for start in range(0, len(segments), MAX_BATCH_LENGTH):
+        batch = segments[start : start + MAX_BATCH_LENGTH]
+        yield from map(_pad_last_tile, decode_arrays([segment.read_content() for segment in batch]))
 
 
-def pack_segments(segments: Sequence[Segment], array_bytes: int) -> ArraySegment:
-    with borrow_sum(segments, mask := _unite_masks(segments)) as values:
-        return Tiles(mask, values).pack(array_bytes)
+def release_addends(sums: Sequence[Addends]) -> None:
+    for addends in sums:
+        addends[0].resolve().release_pages()
 
 
-def merge_segments(segments: Sequence[Segment]) -> ArraySegment:
-    """Return the sum as a dense segment in memory."""
-    tiles = sum_segments(segments)
-    for buffer in tiles.values.buffers:
-        track_memory(buffer)
-    return tiles.encode(dense=True)
+def pack_sums(sums: Sequence[Addends], array_bytes: int, is_rounded: bool = False) -> list[ArraySegment]:
+    """The segments spill unless all `array_bytes` of their array fit in memory."""
+    masks = list(map(_unite_masks, sums))
+    arrays = [values.round() if is_rounded else values for values in iter_sums(sums, masks, is_borrowed=True)]
+    contents = zip(masks, encode_arrays(arrays, dense=False), strict=True)
+    segments = [ArraySegment(mask, content, pad_sections(content.sections)) for mask, content in contents]
+    release_addends(sums)
+    sizes = [count_bytes(segment.buffers) for segment in segments]
+    if len(segments) == 1 or not has_memory(max(sum(sizes), array_bytes)):
+        return [segment.store(array_bytes) for segment in segments]
+    data = allocate_heap_buffer(sum(sizes))
+    join_buffers([buffer for segment in segments for buffer in segment.buffers], np.asarray(data))
+    slices = (data[start:stop] for start, stop in itertools.pairwise(itertools.accumulate(sizes, initial=0)))
+    return [
+        ArraySegment.from_buffer(segment.mask, segment.content.record, item, compute_checksum([item]))
+        for segment, item in zip(segments, slices, strict=True)
+    ]
+
+
+def merge_sums(sums: Sequence[Addends]) -> list[ArraySegment]:
+    """Return dense segments in memory."""
+    masks, segments = list(map(_unite_masks, sums)), []
+    for mask, values in zip(masks, iter_sums(sums, masks), strict=True):
+        for buffer in values.buffers:
+            track_memory(buffer)
+        segments.append(Tiles(mask, values).encode(dense=True))
+    return segments
 
 
 def _pad_last_tile(array: ExactArray) -> ExactArray:

@@ -3,12 +3,14 @@
 See journal/segmented-partials.md.
 """
 
+import contextlib
 import functools
 import itertools
 import os
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
 from typing import TypeVar
 
 import numpy as np
@@ -21,14 +23,15 @@ from livehist.outputs.arrays.segment import (
     Addends,
     ArraySegment,
     ComputedSegment,
+    Conversion,
     Segment,
     Tiles,
-    borrow_sum,
     build_full_mask,
+    iter_sums,
     list_missing_segments,
-    merge_segments,
-    pack_segments,
-    sum_segments,
+    merge_sums,
+    pack_sums,
+    release_addends,
 )
 from livehist.outputs.kernels.calls import Floats, Offsets, Rows
 from livehist.system.spool import count_retained_bytes, has_memory
@@ -39,13 +42,26 @@ _MAX_WINDOW_COUNT = 8  # Longer arrays have longer windows, since each window ma
 _MAX_DEFERRED_SIZE_RATIO = 4  # Of all addends to the dense array.
 _MAX_DEFERRED_COUNT = 32
 _THREAD_COUNT = min(4, os.cpu_count() or 1)
-_MIN_PARALLEL_ADDENDS = 2  # With fewer per segment, handing over the GIL costs more than threads gain.
-_MIN_PARALLEL_SOURCE_COUNT = 64  # Of the segments that a projection or a move of rows decodes.
+_MIN_PARALLEL_ADDENDS = 2  # With fewer per batch, handing over the GIL costs more than threads gain.
+_MIN_PARALLEL_SOURCE_COUNT = 64  # Of the segments that an operation reads.
+_BATCH_MEMORY_BYTES = 128 << 20  # The temporary arrays of all threads, if each has a batch of segments.
 _MIN_UNROUNDED_COUNT = 64  # Of segments.
 _MAX_UNROUNDED_SIZE_RATIO = 1.2  # Rounding runs at five times the speed of a 1 Gbit/s link, so it must save a fifth.
 
 S = TypeVar("S")
 T = TypeVar("T")
+
+_are_sums_deferred = ContextVar("are_sums_deferred", default=False)
+
+
+@contextlib.contextmanager
+def defer_sums() -> Iterator[None]:
+    """Leave the additions of this thread's merges to the encoding that follows, which streams its parts."""
+    token = _are_sums_deferred.set(True)
+    try:
+        yield
+    finally:
+        _are_sums_deferred.reset(token)
 
 
 class SegmentedArray(ExactArray):
@@ -80,7 +96,7 @@ class SegmentedArray(ExactArray):
         """Like `pack_array`, but each segment is packed on its first use. Until then, `array` must not change."""
         result = cls.wrap_array(array)
         predicate = _needs_packing if result is array else bool
-        result._defer_conversion(predicate, functools.partial(pack_segments, array_bytes=8 * array.length))
+        result._defer_conversion(predicate, functools.partial(pack_sums, array_bytes=8 * array.length))
         return result
 
     def to_dense(self) -> ExactArray:
@@ -116,8 +132,8 @@ class SegmentedArray(ExactArray):
         else:
             self._append_moved_rows(targets, other, rows)
         addends = self.addends_by_index.values()
-        if has_memory(self.estimate_encoded_size()):
-            self._defer_conversion(_is_sum_due, merge_segments)
+        if not _are_sums_deferred.get() and has_memory(self.estimate_encoded_size()):
+            self._defer_conversion(_is_sum_due, merge_sums)
             self._resolve_available()
         elif (
             sum(map(_estimate_size, addends)) > _MAX_DEFERRED_SIZE_RATIO * 9 * self.length
@@ -130,34 +146,30 @@ class SegmentedArray(ExactArray):
             total.add_rows(targets, self.to_dense(), rows)
             return
         locator, lock = _RowLocator(rows), threading.Lock()
+        blocks_by_index = {
+            index: list(locator.iter_blocks(index * SEGMENT_LENGTH, (index + 1) * SEGMENT_LENGTH))
+            for index in self.addends_by_index.keys() & locator.list_segment_indexes()
+        }
 
-        def add_segment(index: int) -> None:
-            start = index * SEGMENT_LENGTH
-            if blocks := list(locator.iter_blocks(start, start + SEGMENT_LENGTH)):
-                with borrow_sum(self.addends_by_index[index], build_full_mask(self.length - start)) as values, lock:
-                    for row_indexes, columns in blocks:
-                        block_rows = _slice_rows(rows, row_indexes, columns, start)
-                        total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
+        def add_segment(start: int, values: ExactArray) -> None:
+            with lock:
+                for row_indexes, columns in blocks_by_index[start // SEGMENT_LENGTH]:
+                    block_rows = _slice_rows(rows, row_indexes, columns, start)
+                    total.add_rows(targets[row_indexes] + columns.start, values, block_rows)
 
-        indexes = sorted(self.addends_by_index.keys() & locator.list_segment_indexes())
-        map_in_threads(add_segment, indexes, _MIN_PARALLEL_SOURCE_COUNT)
+        self._visit_segments([index for index, blocks in blocks_by_index.items() if blocks], add_segment)
 
     def round(self) -> "SegmentedArray":
         """A very long array keeps its packed sums exact unless rounding shrinks a sample of the available ones."""
-        array_bytes = 8 * self.length
-
-        def round_addends(segments: Addends) -> ArraySegment:
-            mask, values = sum_segments(segments)
-            return Tiles(mask, values.round()).pack(array_bytes)
-
+        round_sums = functools.partial(pack_sums, array_bytes=8 * self.length, is_rounded=True)
         result, keeps_terms = self.copy(), False
         packed = [segments for segments in result.addends_by_index.values() if not _needs_packing(segments)]
         if len(packed) >= _MIN_UNROUNDED_COUNT:
             sample = [segments for segments in packed[:: len(packed) // 4] if not list_missing_segments(segments)]
             exact_bytes = sum(count_bytes(segment.resolve().buffers) for (segment,) in sample)
-            rounded_bytes = sum(count_bytes(round_addends(segments).buffers) for segments in sample)
+            rounded_bytes = sum(count_bytes(round_sums([segments])[0].buffers) for segments in sample)
             keeps_terms = exact_bytes <= _MAX_UNROUNDED_SIZE_RATIO * rounded_bytes
-        result._defer_conversion(_needs_packing if keeps_terms else _needs_rounding, round_addends)
+        result._defer_conversion(_needs_packing if keeps_terms else _needs_rounding, round_sums)
         return result
 
     def to_floats(self) -> Floats:
@@ -165,9 +177,12 @@ class SegmentedArray(ExactArray):
 
     def to_canonical_terms(self, term_count: int) -> list[Floats]:
         terms = [np.zeros(self.length) for _ in range(term_count)]
-        for index in list(self.addends_by_index):
-            for term, part in zip(terms, self._read_segment(index).to_canonical_terms(term_count), strict=True):
-                term[index * SEGMENT_LENGTH :][:SEGMENT_LENGTH] = part
+
+        def copy_segment(start: int, values: ExactArray) -> None:
+            for term, part in zip(terms, values.to_canonical_terms(term_count), strict=True):
+                term[start : start + values.length] = part
+
+        self._visit_segments(list(self.addends_by_index), copy_segment)
         return terms
 
     def list_segments(self) -> list[tuple[int, Segment]]:
@@ -176,9 +191,7 @@ class SegmentedArray(ExactArray):
     def append_addends(self, index: int, segments: Addends) -> None:
         self.addends_by_index[index] = self.addends_by_index.get(index, ()) + segments
 
-    def _defer_conversion(
-        self, predicate: Callable[[Addends], bool], convert: Callable[[Addends], ArraySegment]
-    ) -> None:
+    def _defer_conversion(self, predicate: Callable[[Addends], bool], convert: Conversion) -> None:
         """Each replacement is atomic for other threads that read this array."""
         for index, segments in self.addends_by_index.items():
             if predicate(segments):
@@ -188,9 +201,21 @@ class SegmentedArray(ExactArray):
         deferred = [segment for _, segment in self.list_segments() if not isinstance(segment, ArraySegment)]
         resolve_segments([segment for segment in deferred if not segment.list_missing()])
 
+    def _visit_segments(self, indexes: list[int], visit: Callable[[int, ExactArray], None]) -> None:
+        """Call `visit` with the offset and the read-only values of each segment. Many segments use several threads."""
+
+        def visit_batch(batch: Sequence[int]) -> None:
+            sums, starts = [self.addends_by_index[index] for index in batch], [i * SEGMENT_LENGTH for i in batch]
+            masks = [build_full_mask(self.length - start) for start in starts]
+            for start, values in zip(starts, iter_sums(sums, masks, is_borrowed=True), strict=True):
+                visit(start, values.get_slice(0, min(SEGMENT_LENGTH, self.length - start)))
+            release_addends(sums)
+
+        map_in_threads(visit_batch, _divide_into_batches(indexes), len(indexes) >= _MIN_PARALLEL_SOURCE_COUNT)
+
     def _read_segment(self, index: int) -> ExactArray:
         length = min(SEGMENT_LENGTH, self.length - index * SEGMENT_LENGTH)
-        return sum_segments(self.addends_by_index[index], build_full_mask(length)).values.get_slice(0, length)
+        return next(iter_sums([self.addends_by_index[index]], [build_full_mask(length)])).get_slice(0, length)
 
     def _append_array(self, other: "SegmentedArray", first_index: int) -> None:
         for index, segments in list(other.addends_by_index.items()):
@@ -213,19 +238,26 @@ class SegmentedArray(ExactArray):
             self._append_array(convert_window(window), start // SEGMENT_LENGTH)
 
 
-def map_in_threads(function: Callable[[S], T], items: Sequence[S], min_count: int) -> list[T]:
-    """Fewer than `min_count` items use the calling thread."""
-    if _THREAD_COUNT == 1 or len(items) < min_count:
+def map_in_threads(function: Callable[[S], T], items: Sequence[S], is_parallel: bool) -> list[T]:
+    if not is_parallel or min(_THREAD_COUNT, len(items)) < 2:
         return list(map(function, items))
     with ThreadPoolExecutor(_THREAD_COUNT, "segments") as pool:  # In a shared pool, small sums would wait.
         return list(pool.map(function, items))
 
 
+def _divide_into_batches(items: Sequence[S]) -> list[Sequence[S]]:
+    """Threads scale only with long steps between the hand-overs of the GIL. See journal/huge-results.md."""
+    length = min(MAX_BATCH_LENGTH, len(items) // _THREAD_COUNT)
+    length = length if length > 1 and has_memory(_BATCH_MEMORY_BYTES) else 1
+    return [items[start : start + length] for start in range(0, len(items), length)]
+
+
 def resolve_segments(segments: Sequence[Segment]) -> list[ArraySegment]:
-    sums = [
-        item for item in segments if isinstance(item, ComputedSegment) and len(item.addends) >= _MIN_PARALLEL_ADDENDS
-    ]
-    map_in_threads(ComputedSegment.resolve, sums, min_count=2)
+    pending = (item for item in segments if isinstance(item, ComputedSegment) and item.segment is None)
+    groups = itertools.groupby(pending, lambda item: item.convert)
+    batches = [batch for _, group in groups for batch in _divide_into_batches(list(group))]
+    batches = [batch for batch in batches if sum(len(item.addends) for item in batch) >= _MIN_PARALLEL_ADDENDS]
+    map_in_threads(ComputedSegment.resolve_batch, batches, is_parallel=True)
     return [segment.resolve() for segment in segments]
 
 
@@ -239,7 +271,9 @@ def release_sparse_payloads(arrays: Sequence[SegmentedArray]) -> None:
     if retains_unused_memory([segment for array in arrays for _, segment in array.list_segments()]):
         byte_count = sum(array.estimate_encoded_size() for array in arrays)
         for array in arrays:
-            array._defer_conversion(retains_unused_memory, lambda segments: segments[0].resolve().store(byte_count))
+            array._defer_conversion(
+                retains_unused_memory, lambda sums: [addends[0].resolve().store(byte_count) for addends in sums]
+            )
 
 
 def _find_resolved(segment: Segment) -> ArraySegment | None:
