@@ -1,6 +1,6 @@
 """What the leader knows about the sum of a query's saved outputs."""
 
-import itertools
+import functools
 from dataclasses import dataclass
 from typing import Self
 
@@ -21,6 +21,7 @@ from livehist.storage.blobs.replication import ReplicatedBlobStore
 from livehist.tasks import map_bounded
 
 MAX_CONCURRENT_READS = 4  # Of large blobs.
+MAX_CONCURRENT_DECODES = 16  # Each call waits for the event loop, which is saturated after a takeover.
 
 
 @dataclass(frozen=True, eq=False)
@@ -73,13 +74,14 @@ async def load_partial(results: ResultStore, blobs: ReplicatedBlobStore, state: 
     contents = await blobs.get_small_blobs(names)
     large_names = [name for name in names if name not in contents]
     contents |= zip(large_names, await map_bounded(blobs.get, large_names, MAX_CONCURRENT_READS), strict=True)
-    handle = await results.decode(query_id, [state.inline_total]) if state.inline_total else Partial()
-    parts: list[Buffer] = []
-    for name, next_name in itertools.zip_longest(names, names[1:]):
-        parts.append(contents.pop(name))
-        if next_name is None or not is_segment_group(contents[next_name]):
-            partial, parts = await results.decode(query_id, parts, sum_blob_bytes(names)), []
-            handle = await results.merge(query_id, [handle, partial]) if handle.coverage else partial
+    part_lists: list[list[Buffer]] = [[state.inline_total]] if state.inline_total else []
+    for name in names:
+        if not (part_lists and is_segment_group(contents[name])):
+            part_lists.append([])
+        part_lists[-1].append(contents.pop(name))
+    decode_parts = functools.partial(results.decode, query_id, sum_bytes=sum_blob_bytes(names))
+    partials = await map_bounded(decode_parts, part_lists, MAX_CONCURRENT_DECODES)
+    handle = await results.merge(query_id, partials) if partials[1:] else next(iter(partials), Partial())
     if handle.coverage != state.coverage:
         raise ProtocolError(f"the blobs of query {query_id} do not match its committed coverage")
     return handle
