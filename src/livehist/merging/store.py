@@ -34,6 +34,7 @@ MAX_PART_BYTES = 32 << 20
 MIN_URGENT_PART_BYTES = 2 << 20
 URGENT_PART_COUNT = 32  # Each part costs a call per hop and two fsyncs per disk, so other partials have large ones.
 MAX_CONCURRENT_PARTS = 3  # That are being encoded, of one partial.
+MAX_CONCURRENT_HUGE_PARTS = 2  # Of one above 1 GiB. More than eight threads only contend for the GIL.
 MAX_CONCURRENT_DECODES = 3
 
 T = TypeVar("T")
@@ -146,7 +147,9 @@ class ResultStore:
                 await _wait_for_segments(feeds[source_id], requirements[index][source_id])
             return build_part(*await self._read_content(owner, encode_part, encoding, index))
 
-        return PartStream.start_producer(len(requirements), produce_part, MAX_CONCURRENT_PARTS)
+        is_huge = handle.byte_count > URGENT_PART_COUNT * MAX_PART_BYTES
+        max_concurrency = MAX_CONCURRENT_HUGE_PARTS if is_huge else MAX_CONCURRENT_PARTS
+        return PartStream.start_producer(len(requirements), produce_part, max_concurrency)
 
     def end_work(self, owner: str) -> None:
         """Let the next owner use the process of `owner`, whose heap is already mapped. Its handles stay valid."""

@@ -10,7 +10,7 @@ from livehist.master.queries.committer import Committer
 from livehist.storage.blobs.names import sum_blob_bytes
 from livehist.tasks import MIN_BULK_BYTES, run_all
 
-MAX_CONCURRENT_TURNS = 9  # From a sample's order to its commit, a link has time for about seven totals.
+MAX_CONCURRENT_TURNS = 15  # From a sample's order to its commit, a busy link has time for about this many totals.
 MAX_TURN_SECONDS = 2.0  # The sites may have no outputs of the query.
 START_BYTES_PER_SECOND = 160e6  # Turns start at least this far apart, so that they also end in their order.
 MAX_START_INTERVAL_SECONDS = 0.2
