@@ -356,6 +356,18 @@ def test_worker_keeps_its_contribution_apart_until_the_round_ends(accepted, expe
     assert merge_partials(delivery.merge.partials).outputs.to_user() == expected_total
 
 
+@pytest.mark.parametrize("has_work", [True, False])
+def test_worker_sums_its_last_huge_partials_only_in_their_delivery(monkeypatch, has_work):
+    monkeypatch.setattr("livehist.worker.output_machine.MIN_STREAMED_SUM_BYTES", 1 << 20)
+    machine = OutputMachine(Uplink("a", build_member("a", incarnation="a")))
+    for rank in range(2):
+        machine.add_partial("job", create_partial(np.ones(1 << 18), rank))
+    machine.apply_job_directive("job", JobDirective(claimed=BitMap([0, 1])), has_work)
+    assert len(machine.take_commands("site")) == has_work
+    machine.apply_job_directive("job", JobDirective(requested=BitMap([0, 1])), has_work)
+    assert [len(delivery.merge.partials) for delivery in machine.take_commands("site")] == ([] if has_work else [2])
+
+
 def test_worker_discards_an_unclaimed_partial_that_is_only_partly_accepted():
     """Chunk 0 was accepted from the worker's previous incarnation, so chunk 1 must be assigned again."""
     machine = OutputMachine(Uplink("a", build_member("a", incarnation="a")))
