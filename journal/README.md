@@ -49,6 +49,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [Merge processes](merge-processes.md)
 - [Sending only what is looked at](view-differences.md)
 - [Streaming partials by segment](streamed-partials.md)
+- [A 2 GB result with live views](huge-results.md)
 - [Many watchers of one large result](view-mirrors.md)
 - [Flushes without late workers](late-workers.md)
 - [Exact sums and their layout](exact-sums.md)

@@ -28,7 +28,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 
 | Lead | Evidence |
 | --- | --- |
-| After a failover with 60 large results, commits use half of the link. The repair of inherited totals may take the rest. | [One run](takeover.md#many-large-results-missed-again) |
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |
 | On 480 workers, cheap chunks that cross sites probably delay the costly ones by seconds. A rule against that was never run on machines. | [Nine runs](fullest-site.md#combinatorics) |

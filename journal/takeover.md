@@ -63,3 +63,30 @@ No view was wrong, and none lagged more than 4.2 s. One run started two chunks a
 
 A last run had 28 faults of leaders only, often two at once, and two large queries. No answer was wrong, and the lag was at most 3.1 s, but 12 gaps were over 5 s, up to 10 s. The eight that the checker printed each followed two or three faults
 of masters. The one episode that was traced had no quorum: the leader paused while another master had yet to rejoin with an empty disk. That master had not begun its rejoin in the 4 s for which a quorum existed; why is unknown.
+
+## 6.1 s on 480 workers
+
+The run left a timeline and the client's times, but no log. The new leader had all sites at 20.1 s, and its first batch only at 22.8 s. The views came at 17.3, 23.4 and 23.8 s, and added 3.6 and 0.1%.
+Commits are a second apart and a sample adds 0.1%, so the view at 23.4 s was the old leader's last commit. The client thus reached the new leader at about 22.3 s, which is one probe's timeout after the election, and only its request
+made the query watched. That is an inference: on one machine, five faults gave 2.7 to 3.7 s.
+
+| Change | Removes |
+| --- | --- |
+| A query with a recent commit counts as watched for 3 s, and its first sample has no delay | The sample's wait for a client |
+| A client repeats an unanswered probe after 0.75 s on another connection, and does not wait for the lost leader's probe | Up to 2.5 s |
+| An epoch postpones a sample only while batches arrive | Up to 1.3 s of a view's age at the fault, since an epoch of 80 workers takes 2 s |
+
+On 480 workers, two losses of the leader then gave **2.9 and 3.0 s.** The watcher's request came 0.04 and 0.35 s after the records were loaded. The changes were not measured apart, and a lost probe may simply not have recurred.
+
+A skim beside open traffic still had 7.7 s, of which 6 s followed its first batch. The leader used a whole core, and its ticks were 40 ms late. It decoded and merged a query's blobs, up to 32, in sequence, and each of those calls waits for
+the event loop. It now decodes 16 at once and merges them in one call. The profile does not prove that cause.
+
+## 60 results again
+
+| One paused leader; gap of the median and of the last query | Seconds | Wait for the host's cores |
+| --- | --- | --- |
+| Turns of nine, repair after 5 s, as above | 16.0, 20.0 | |
+| Turns of nine, repair after 20 s | 15.2, 18.4 | 135 s |
+| Turns of 15, repair after 20 s | 12.9, 15.0 | 11 s |
+
+So the repair was a wrong lead, as far as one run on a contended host shows, and it keeps its 5 s: a longer delay leaves saved outputs on one master for longer. Turns are now 15 at a time. The limit remains 12.4 s.
