@@ -103,18 +103,11 @@ class WarmUpTemplate(Struct, frozen=True, tag=True):
     """Do the work that only makes later executors start sooner, which takes about a second."""
 
 
-class ExpectedCode(Struct, frozen=True):
-    """A spare exits if the mounts for `user` do not suit its assignment, or if their paths have changed."""
-
-    user: str
-    code_root: str  # The hidden directory that contains all code directories.
-    copied_pages: bytes = b""  # The `PageNumbers` that earlier executors of the template have written to.
-
-
 class ForkExecutor(Struct, frozen=True, tag=True):
-    """Sent with the executor's file descriptors. A spare has the `expected_code` for which it prepares its mounts."""
+    """Sent with the executor's file descriptors. `copied_pages` has the `PageNumbers` that a spare copies."""
 
-    expected_code: ExpectedCode | None
+    is_spare: bool
+    copied_pages: bytes
 
 
 class ReapExecutor(Struct, frozen=True, tag=True):

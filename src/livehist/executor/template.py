@@ -30,7 +30,6 @@ from livehist.system.descendants import adopt_orphans, list_children, list_desce
 from livehist.system.linux import libc, set_parent_death_signal
 from livehist.system.mapping_limit import limit_mapping_size
 from livehist.system.memory import SEGMENT_TABLE_PATH, collapse_into_huge_pages, fill_heap
-from livehist.system.prepared_mounts import PreparedMounts, can_prepare_mounts
 
 _MAX_DESCRIPTOR_COUNT = 16
 _MAX_SOCKET_DIRECTORY_BYTES = 107 - len("/pymp-12345678/listener-12345678")  # The limit is that of AF_UNIX.
@@ -75,8 +74,6 @@ class Template:
         self._settings = channel.receive(protocol.TemplateSettings)[0]
         self._pid = os.getpid()
         self._mechanisms = isolation.list_available_mechanisms()
-        can_mount = isolation.MOUNT_NAMESPACE in self._mechanisms and not self._settings.is_confined
-        self._prepares_mounts = can_mount and can_prepare_mounts()
         # Executors cannot mount below a confined template, so they share its private /dev/shm and /tmp, if any.
         self._inherited_paths: list[str] = []
         if self._settings.is_confined:
@@ -175,13 +172,13 @@ class Template:
 
     def _fork_executor(self, request: protocol.ForkExecutor, descriptors: Sequence[int]) -> int:
         if (pid := os.fork()) == 0:
-            self._run_executor(request.expected_code, descriptors)
+            self._run_executor(request, descriptors)
         self._children.add(pid)
         for descriptor in descriptors:
             os.close(descriptor)
         return pid
 
-    def _run_executor(self, expected_code: protocol.ExpectedCode | None, descriptors: Sequence[int]) -> NoReturn:
+    def _run_executor(self, request: protocol.ForkExecutor, descriptors: Sequence[int]) -> NoReturn:
         try:
             signal.signal(signal.SIGHUP, signal.SIG_DFL)
             set_parent_death_signal(signal.SIGKILL, self._pid)
@@ -197,19 +194,15 @@ class Template:
             memory = mmap.mmap(status_descriptor, ctypes.sizeof(protocol.SharedStatus))
             status = protocol.SharedStatus.from_buffer(memory)
             run_channel, read_channel = map(BlockingChannel, channel_descriptors)
-            mounts = None
-            if expected_code is not None:
-                mounts = self._prepare_mounts(expected_code)
+            if request.is_spare:
                 warm_up.prefault_memory(
                     self._sample,
-                    expected_code.copied_pages,
+                    request.copied_pages,
                     run_channel.wait_until_readable,
                     not self._settings.defers_warm_up,
                 )
-            if mounts is not None and not mounts.wait_until_readable(run_channel.socket.fileno()):
-                os._exit(1)
             assignment = run_channel.receive(protocol.AssignCode)[0]
-            self._confine_executor(assignment, mounts)
+            self._confine_executor(assignment)
             self._send_shared_memory_directory(run_channel)
             self._send_segment_table(run_channel)
             os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
@@ -221,32 +214,18 @@ class Template:
         finally:
             os._exit(1)
 
-    def _prepare_mounts(self, expected: protocol.ExpectedCode) -> PreparedMounts | None:
-        settings = self._settings
-        if not (self._prepares_mounts and os.path.isdir(expected.code_root)):
-            return None
-        hidden_paths = settings.list_hidden_paths(expected.user)
-        mounts = PreparedMounts(hidden_paths, settings.readable_paths, settings.renewed_paths, expected.code_root)
-        set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.
-        return mounts
-
-    def _confine_executor(self, assignment: protocol.AssignCode, mounts: PreparedMounts | None) -> None:
+    def _confine_executor(self, assignment: protocol.AssignCode) -> None:
         settings = self._settings
         numba_directory = Path(assignment.code_directory, protocol.NUMBA_DIRECTORY)
         tempfile.tempdir = os.path.join(assignment.scratch_directory, protocol.TEMPORARY_DIRECTORY)
-        hidden_paths = settings.list_hidden_paths(assignment.user)
-        writable_paths = [assignment.scratch_directory, str(numba_directory), *self._inherited_paths]
-        if mounts is None:
-            os.makedirs(tempfile.tempdir)
-            readable_paths = [*settings.readable_paths, assignment.code_directory]
-            rules = access_rules.Rules(hidden_paths, readable_paths, writable_paths, settings.renewed_paths)
-        elif mounts.is_current(hidden_paths):
-            os.makedirs(mounts.locate_path(tempfile.tempdir))
-            writable = dict.fromkeys(map(Path, writable_paths), access_rules.Access.WRITABLE)
-            mounts.expose_paths({Path(assignment.code_directory): access_rules.Access.READ_ONLY} | writable)
-        else:
-            os._exit(1)
-        isolation.isolate_process(self._mechanisms, mounts or rules, is_inspected=True)
+        os.makedirs(tempfile.tempdir)
+        rules = access_rules.Rules(
+            hidden_paths=settings.list_hidden_paths(assignment.user),
+            readable_paths=[*settings.readable_paths, assignment.code_directory],
+            writable_paths=[assignment.scratch_directory, str(numba_directory), *self._inherited_paths],
+            renewed_paths=settings.renewed_paths,
+        )
+        isolation.isolate_process(self._mechanisms, rules, is_inspected=True)
         log_bytes = 0 if self._log_descriptor is None else os.fstat(self._log_descriptor).st_size
         _limit_resources(settings.memory_limit_bytes, settings.scratch_limit_bytes + log_bytes)
         set_parent_death_signal(signal.SIGKILL, self._pid)  # A change of credentials clears it.

@@ -95,7 +95,7 @@ class Rules:
         rules = [
             (Path(os.path.abspath(path)), Path(os.path.realpath(path)), access)
             for access, paths in (
-                (Access.READ_ONLY, [*list_installation_paths(), *readable_paths]),
+                (Access.READ_ONLY, [*_list_installation_paths(), *readable_paths]),
                 (Access.HIDDEN, [str(SHARED_MEMORY_DIRECTORY), *hidden_paths]),
                 (Access.WRITABLE, writable_paths),
             )
@@ -119,7 +119,7 @@ class Rules:
         return self.access_by_path[ancestors[-1]] if ancestors else Access.READ_ONLY
 
 
-def list_installation_paths() -> list[str]:
+def _list_installation_paths() -> list[str]:
     library_paths = os.environ.get("LD_LIBRARY_PATH", "").split(os.pathsep)
     return [sys.prefix, sys.base_prefix, *livehist.__path__, *sys.path, *library_paths]
 

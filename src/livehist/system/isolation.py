@@ -13,8 +13,7 @@ from pathlib import Path
 from livehist.system.access_rules import Access, Rules
 from livehist.system.landlock import apply_landlock_rules
 from livehist.system.linux import PR_SET_NO_NEW_PRIVS, call_libc, set_process_option
-from livehist.system.mounts import DEVICES, complete_mounts, enter_namespaces, get_user_namespace, mount_ruled_paths
-from livehist.system.prepared_mounts import PreparedMounts
+from livehist.system.mounts import DEVICES, apply_mount_rules
 from livehist.system.seccomp import deny_system_calls
 from livehist.tasks import NICE_INCREMENT
 
@@ -43,30 +42,28 @@ def _drop_capabilities() -> None:
     call_libc("capset", header, struct.pack("=6I", kept, kept, 0, 0, 0, 0))
 
 
-def isolate_process(mechanisms: Container[str], rules: Rules | PreparedMounts, is_inspected: bool = False) -> None:
+def _get_user_namespace() -> str:
+    return os.path.realpath("/proc/self/ns/user")
+
+
+def isolate_process(mechanisms: Container[str], rules: Rules, is_inspected: bool = False) -> None:
     """Irreversibly confine this single-threaded process and its descendants, and change its directory to /.
 
     With `is_inspected`, an unprivileged daemon can read its mappings and descriptors, provided that Landlock or user
     namespaces keep the confined processes from tracing each other.
     """
-    user_namespace = get_user_namespace()
+    user_namespace = _get_user_namespace()
     set_process_option(PR_SET_NO_NEW_PRIVS, 1)
     os.chdir("/")  # A working directory inside a hidden path would stay readable.
-    if isinstance(rules, PreparedMounts):
-        user_namespace, rules = rules.original_user_namespace, rules.rules
-    elif MOUNT_NAMESPACE in mechanisms:
-        enter_namespaces()
-        mount_ruled_paths(rules)
+    paths = {access: rules.list_paths(access) for access in Access}
     if MOUNT_NAMESPACE in mechanisms:
-        paths = complete_mounts(rules)
-    else:
-        paths = {access: rules.list_paths(access) for access in Access}
+        paths = apply_mount_rules(rules)
     if LANDLOCK in mechanisms:
         apply_landlock_rules(paths[Access.HIDDEN], paths[Access.READ_ONLY], paths[Access.WRITABLE] + DEVICES)
     with suppress(OSError, KeyError):  # A sandbox or architecture without this filter.
         deny_system_calls(has_ipc_namespace=MOUNT_NAMESPACE in mechanisms)
     _drop_capabilities()
-    is_separated = LANDLOCK in mechanisms or get_user_namespace() != user_namespace
+    is_separated = LANDLOCK in mechanisms or _get_user_namespace() != user_namespace
     set_process_option(_PR_SET_DUMPABLE, int(is_inspected and is_separated))
 
 

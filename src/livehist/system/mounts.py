@@ -28,11 +28,7 @@ def _mount(source: str, target: Path, flags: int, file_system: str = "none", opt
     call_libc("mount", os.fsencode(source), bytes(target), file_system.encode(), flags, options)
 
 
-def get_user_namespace() -> str:
-    return os.readlink("/proc/self/ns/user")
-
-
-def enter_namespaces() -> None:
+def _enter_namespaces() -> None:
     user_id, group_id = os.geteuid(), os.getegid()
     try:
         call_libc("unshare", _CLONE_NEWNS | _CLONE_NEWIPC)
@@ -44,7 +40,7 @@ def enter_namespaces() -> None:
     _mount("none", Path("/"), _MS_REC | _MS_SLAVE)
 
 
-def bind_descriptor(descriptor: int, target: Path) -> None:
+def _bind_descriptor(descriptor: int, target: Path) -> None:
     source = f"/proc/self/fd/{descriptor}"
     if not target.exists():
         target.parent.mkdir(parents=True, exist_ok=True)
@@ -59,6 +55,7 @@ def _set_read_only(path: Path, is_read_only: bool, flags: int = 0) -> None:
 
 
 def _make_mounts_read_only(excluded_paths: set[Path]) -> None:
+    """All mounts of a machine take one kernel lock, so this makes one call instead of one per mount."""
     writable_paths = [path for path in excluded_paths if path.exists() and not os.statvfs(path).f_flag & os.ST_RDONLY]
     try:
         _set_read_only(Path("/"), True, _AT_RECURSIVE)
@@ -88,7 +85,7 @@ def _mount_private_temporary_directory(rules: Rules) -> None:
     """
     upper, work, shared_memory = (SHARED_MEMORY_DIRECTORY / name for name in ("upper", "work", "shm"))
     for path in list(SHARED_MEMORY_DIRECTORY.iterdir()):  # Paths that `rules` expose there must stay visible.
-        bind_descriptor(os.open(path, os.O_PATH), shared_memory / path.name)
+        _bind_descriptor(os.open(path, os.O_PATH), shared_memory / path.name)
     for path in (upper, work, shared_memory, _HOST_TEMPORARY_DIRECTORY):
         path.mkdir(parents=True, exist_ok=True)
 
@@ -120,8 +117,12 @@ def _get_host_path(path: Path) -> Path:
     return _HOST_TEMPORARY_DIRECTORY / path.relative_to(_TEMPORARY_DIRECTORY) if is_temporary else path
 
 
-def mount_ruled_paths(rules: Rules) -> None:
-    """After `enter_namespaces`, hide and expose the paths of `rules`. /dev gets only `DEVICES` and shared memory."""
+def apply_mount_rules(rules: Rules) -> dict[Access, list[Path]]:
+    """Enforce `rules`, with a private /tmp and a /dev that has only `DEVICES` and private shared memory.
+
+    Return the real paths of the rules in the new namespace. They omit the hidden directories, which are empty now.
+    """
+    _enter_namespaces()
     access_by_path = {Path("/dev"): Access.HIDDEN} | dict.fromkeys(DEVICES, Access.READ_ONLY) | rules.access_by_path
     # Opened first, because a path inside a hidden directory cannot be resolved afterwards.
     descriptors = {path: os.open(path, os.O_PATH) for path in access_by_path if access_by_path[path] != Access.HIDDEN}
@@ -129,7 +130,7 @@ def mount_ruled_paths(rules: Rules) -> None:
         if path == SHARED_MEMORY_DIRECTORY:
             path.mkdir()
         if access is not Access.HIDDEN:
-            bind_descriptor(descriptors[path], path)
+            _bind_descriptor(descriptors[path], path)
         elif path.is_dir():
             _mount("tmpfs", path, 0, "tmpfs", b"size=100%")  # The memory limit applies, not the default of 50%.
         elif path.exists():
@@ -143,13 +144,6 @@ def mount_ruled_paths(rules: Rules) -> None:
             link.symlink_to(real_path)
     if os.path.exists("/proc/keys"):
         _mount(os.devnull, Path("/proc/keys"), _MS_BIND)
-
-
-def complete_mounts(rules: Rules) -> dict[Access, list[Path]]:
-    """After `mount_ruled_paths`, add a private /tmp, and deny all writes that `rules` do not allow.
-
-    Return the real paths of the rules in the new namespace. They omit the hidden directories, which are empty now.
-    """
     paths = {access: rules.list_paths(access) for access in Access}
     paths[Access.HIDDEN] = [path for path in paths[Access.HIDDEN] if not path.is_dir()]
     if _TEMPORARY_DIRECTORY not in rules.access_by_path:

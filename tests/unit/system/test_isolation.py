@@ -14,11 +14,9 @@ from livehist.system.isolation import LANDLOCK, MOUNT_NAMESPACE
 NOBODY_ID = 65534
 SCRIPT = """
 import contextlib, json, os, sys
-from pathlib import Path
 from livehist.system import isolation
-from livehist.system.access_rules import Access, Rules
+from livehist.system.access_rules import Rules
 from livehist.system.linux import call_libc, set_process_option
-from livehist.system.prepared_mounts import PreparedMounts
 
 directory, user_id, *mechanisms = sys.argv[1:]
 os.chdir(directory)
@@ -36,13 +34,6 @@ if os.fork():
 renewed_paths = ["agent/token", directory + ".token"] if os.path.isdir("agent") else []
 hidden_paths = ["state", "node.toml", "data/private", "home", *renewed_paths]
 rules = Rules(hidden_paths, ["state/index", "home/python"], ["state/code/own"], renewed_paths)
-if os.path.exists("prepare"):
-    rules = PreparedMounts(hidden_paths, ["state/index", "home/python"], renewed_paths, f"{directory}/state/code")
-    print(flush=True)
-    sys.stdin.readline()
-    if not rules.is_current(hidden_paths):
-        sys.exit(78)
-    rules.expose_paths({Path(directory, "state/code/own"): Access.WRITABLE})
 isolation.isolate_process(mechanisms, rules, is_inspected=True)
 
 def get_access(name):
@@ -97,21 +88,15 @@ def create_files(user_id):
         yield directory
 
 
-def measure_access(directory, user_id, mechanisms, names, after_confinement=lambda: None, after_preparation=None):
-    """With `after_preparation`, use `PreparedMounts`, and return None if that call has made them outdated."""
-    if after_preparation is not None:
-        (directory / "prepare").touch()
+def measure_access(directory, user_id, mechanisms, names, after_confinement=lambda: None):
     command = [sys.executable, "-c", SCRIPT, directory, str(user_id), *mechanisms]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        if after_preparation is not None and process.stdout.readline():
-            after_preparation()
-            print(file=process.stdin, flush=True)
         process.stdout.readline()
         after_confinement()
         output = process.communicate(json.dumps(list(names)))[0]
     if process.returncode == 77:
         pytest.skip(f"this kernel does not permit {mechanisms}")
-    return None if process.returncode == 78 else json.loads(output)
+    return json.loads(output)
 
 
 @pytest.mark.parametrize("mechanisms", [[MOUNT_NAMESPACE], [LANDLOCK], [MOUNT_NAMESPACE, LANDLOCK]], ids="+".join)
@@ -129,46 +114,6 @@ def test_confined_process_has_only_the_granted_access(directory, user_id, mechan
             shared_file.name: "a" if MOUNT_NAMESPACE in mechanisms else "",
         }
         assert measure_access(directory, user_id, mechanisms, expected) == expected
-
-
-@pytest.mark.parametrize("mechanisms", [[MOUNT_NAMESPACE], [MOUNT_NAMESPACE, LANDLOCK]], ids="+".join)
-def test_prepared_mounts_grant_the_same_access_and_keep_no_descriptor(directory, user_id, mechanisms):
-    def add_files():
-        for name in ("state/code/own/later", "state/code/other/later"):
-            (directory / name).write_text("content")
-            os.chown(directory / name, user_id, -1)
-
-    expected = EXPECTED_ACCESS | {"state/code/own/later": "ra", "state/code/other/later": "", "data/key": ""}
-    for descriptor in range(3, 10):
-        expected |= {f"/proc/self/fd/{descriptor}/{name}": "" for name in ("other/analysis", f"{directory}/state/key")}
-    assert measure_access(directory, user_id, mechanisms, expected, after_preparation=add_files) == expected
-
-
-def recreate_directory(path):
-    shutil.rmtree(path)
-    path.mkdir()
-
-
-def retarget_link(path):
-    path.unlink()
-    path.symlink_to("../other_site")
-
-
-@pytest.mark.parametrize(
-    "change_files",
-    [
-        pytest.param(lambda directory: (directory / "agent/token").write_text("content"), id="new credential"),
-        pytest.param(lambda directory: (directory / "data/key").rename(directory / "node.toml"), id="replaced file"),
-        pytest.param(lambda directory: recreate_directory(directory / "data/private"), id="recreated directory"),
-        pytest.param(lambda directory: retarget_link(directory / "home/python"), id="retargeted link"),
-    ],
-)
-def test_prepared_mounts_are_outdated_after_a_change_to_a_path_with_a_rule(directory, user_id, change_files):
-    (directory / "agent").mkdir()
-    access = measure_access(
-        directory, user_id, [MOUNT_NAMESPACE], [], after_preparation=lambda: change_files(directory)
-    )
-    assert access is None
 
 
 SIBLING_SCRIPT = """

@@ -12,7 +12,6 @@ import tempfile
 import time
 import traceback
 from contextlib import suppress
-from pathlib import Path
 
 import awkward as ak
 import msgspec
@@ -247,41 +246,6 @@ def test_busy_pool_replaces_its_spares_and_forks_those_of_the_last_library_templ
     spare_pids = wait_for_spare_pids(node, ["pandas"])
     monkeypatch.undo()
     assert node.compute_outputs(analysis, user="second") in [{pid, "pandas"} for pid in spare_pids]
-
-
-def test_spare_executor_has_no_directory_descriptor_once_it_is_assigned(node):
-    def analysis(events):
-        paths = [f"/proc/self/fd/{name}" for name in os.listdir("/proc/self/fd")]
-        return {os.getpid(), *(os.readlink(path) for path in paths if os.path.isdir(path))}
-
-    spare_pids = wait_for_spare_pids(node)
-    assert node.compute_outputs(analysis, user="descriptors") in [{pid, "/dev/shm"} for pid in spare_pids]
-
-
-def test_idle_spare_executor_exits_when_one_of_its_mounts_is_removed(tmp_path):
-    with start_node(tmp_path) as node:
-        pid = min(wait_for_spare_pids(node))
-        wait_until(lambda: psutil.Process(pid).status() == psutil.STATUS_SLEEPING and has_state_mount(pid, tmp_path))
-        shutil.rmtree(tmp_path / "state")
-        wait_until_exited(pid)
-        assert pid not in node.compute_outputs(collect_pids)
-
-
-def has_state_mount(pid, directory):
-    return f" {directory}/state " in Path(f"/proc/{pid}/mounts").read_text()
-
-
-def test_spare_executor_is_replaced_if_a_hidden_directory_has_been_recreated(tmp_path):
-    def analysis(events, path=str(tmp_path / "state/key")):
-        return {os.getpid(), os.path.exists(path) and os.access(path, os.R_OK)}
-
-    with start_node(tmp_path) as node:
-        spare_pids = wait_for_spare_pids(node)
-        (tmp_path / "state").rename(tmp_path / "old_state")
-        (tmp_path / "state").mkdir()
-        (tmp_path / "state/key").write_text("secret")
-        (pid,) = node.compute_outputs(analysis) - {False}
-        assert pid not in spare_pids
 
 
 def test_template_does_not_depend_on_the_working_directory_of_its_daemon(node):

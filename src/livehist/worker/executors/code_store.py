@@ -99,11 +99,6 @@ class CodeStore:
             await asyncio.to_thread(remove_directory, self._tasks.pop(key).result().path)
         return key is not None
 
-    def create_root(self) -> str:
-        """Return the directory that contains all others."""
-        self._directory.mkdir(parents=True, exist_ok=True)
-        return str(self._directory)
-
     def clear(self) -> None:
         while self._tasks:
             self._tasks.popitem()[1].cancel()

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import time
 from collections import Counter
 from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from livehist.environment.profile import get_profile
 from livehist.environment.store import EnvironmentStore
 from livehist.errors import LivehistError, UnavailableError
-from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, ExpectedCode, TemplateSettings
+from livehist.executor.protocol import COFFEA_LIBRARIES, MODULES_BY_LIBRARY, TemplateSettings
 from livehist.system.directory_removal import remove_directory
 from livehist.system.hash_secret import can_set_hash_secret
 from livehist.tasks import get_time, run_all
@@ -31,7 +30,6 @@ T = TypeVar("T")
 MAX_SPARE_COUNT = 16  # Per template. Each holds about 50 MB.
 SPARE_DELAY_SECONDS = 0.003  # After a run has ended, its report and the next run go first.
 BUSY_SPARE_DELAY_SECONDS = 0.5  # After the start of an executor, whose query may be a trial.
-MIN_SPARE_RESTART_SECONDS = 10.0  # Spares exit whenever the host mounts or unmounts a file system.
 RETRY_DELAY_SECONDS = 0.5
 WARM_UP_DELAY_SECONDS, MAX_WARM_UP_DELAY_SECONDS = 2.0, 30.0  # Of a deferred one. It waits for idle slots.
 MAX_LIBRARY_SET_COUNT = 1024
@@ -65,7 +63,6 @@ class ExecutorLauncher:
         self._spares: dict[ExecutorProcess, TemplateProcess] = {}
         self._library_template: TemplateProcess | None = None
         self._assigned_at = -math.inf
-        self._expected_code = ExpectedCode(settings.account_owner or "", "")
         self._assigned: list[ExecutorProcess] = []
         self._libraries_by_imports: LRUCache[tuple[str, int], set[str]] = LRUCache(MAX_LIBRARY_SET_COUNT)
         self.spare_check_due = asyncio.Event()
@@ -75,7 +72,6 @@ class ExecutorLauncher:
         self, count_free_slots: Callable[[], int], has_memory: Callable[[], bool], preloads_coffea: bool
     ) -> None:
         self._code_store.clear()
-        self._expected_code = replace(self._expected_code, code_root=self._code_store.create_root())
         template = await self.templates.get_template()
         await run_all(self._add_spare(template) for _ in range(0 if self._defers_warm_up else self._spare_count))
         self.start_task(self._replace_spares(count_free_slots, has_memory))
@@ -115,21 +111,17 @@ class ExecutorLauncher:
         template = await self._get_template(key, environment, libraries)
         if libraries and not self._needs_own_templates(environment):
             self._library_template = template
-        self._assigned_at, self._expected_code = get_time(), replace(self._expected_code, user=user)
-        spare = self._take_spare(template)
-        while True:
-            executor = spare or await self._fork_executor(template, None)
-            executor.libraries = libraries
-            self._assigned = [*self._assigned, executor]
-            try:
-                await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
-                return executor
-            except ConnectionError as error:  # No user code has run, so the node is at fault.
-                reason = executor.output.take_text().strip().rpartition("\n")[2] or error
-                self.discard_executor(executor)
-                if spare is None:
-                    raise UnavailableError(f"an executor exited while it was being confined: {reason}") from error
-                spare = None  # Its mounts were outdated.
+        self._assigned_at = get_time()
+        executor = self._take_spare(template) or await self._fork_executor(template, is_spare=False)
+        executor.libraries = libraries
+        self._assigned = [*self._assigned, executor]
+        try:
+            await executor.assign_code(directory.path, user, has_client_secret=bool(code.hash_secret))
+        except ConnectionError as error:  # No user code has run, so the node is at fault.
+            reason = executor.output.take_text().strip().rpartition("\n")[2]
+            self.discard_executor(executor)
+            raise UnavailableError(f"an executor exited while it was being confined: {reason or error}") from error
+        return executor
 
     def lacks_templates(self, key: CodeKey) -> bool:
         """Return whether an interpreter has yet to start for the requirements or the hash secret of `key`."""
@@ -195,8 +187,7 @@ class ExecutorLauncher:
         self._library_template = self._library_template or template
 
     async def _add_spare(self, template: TemplateProcess) -> None:
-        expected_code = replace(self._expected_code, copied_pages=template.get_copied_pages())
-        self._spares[await self._fork_executor(template, expected_code)] = template
+        self._spares[await self._fork_executor(template, is_spare=True)] = template
 
     async def _warm_up_template(self, is_idle: Callable[[], bool]) -> None:
         for _ in range(round(MAX_WARM_UP_DELAY_SECONDS / WARM_UP_DELAY_SECONDS)):
@@ -224,11 +215,9 @@ class ExecutorLauncher:
 
     async def _find_template_without_spares(self) -> TemplateProcess | None:
         templates = [await self.templates.get_template(), self._library_template]
-        for spare, parent in list(self._spares.items()):
-            is_old = spare.last_used_at < time.monotonic() - MIN_SPARE_RESTART_SECONDS
-            if parent not in templates or (is_old and not spare.is_alive):
-                del self._spares[spare]
-                self.discard_executor(spare)
+        for spare in [spare for spare, parent in self._spares.items() if parent not in templates]:
+            del self._spares[spare]
+            self.discard_executor(spare)
         counts = Counter(self._spares.values())
         return next((item for item in templates if item and counts[item] < self._spare_count and item.is_alive), None)
 
@@ -237,10 +226,10 @@ class ExecutorLauncher:
             await asyncio.sleep(MIN_UNUSED_SECONDS)
             self.environments.limit_unseeded_templates()
 
-    async def _fork_executor(self, template: TemplateProcess, expected_code: ExpectedCode | None) -> ExecutorProcess:
+    async def _fork_executor(self, template: TemplateProcess, *, is_spare: bool) -> ExecutorProcess:
         executor = ExecutorProcess(template)
         try:
-            await executor.start(expected_code)
+            await executor.start(is_spare)
         except BaseException:
             self.discard_executor(executor)
             raise

@@ -94,12 +94,13 @@ class ExecutorProcess:
         """Only meaningful between runs."""
         return not self.is_killed and self.channel.is_idle()
 
-    async def start(self, expected_code: protocol.ExpectedCode | None) -> None:
-        self._has_copied_pages = bool(expected_code and expected_code.copied_pages)
+    async def start(self, is_spare: bool) -> None:
+        copied_pages = self._template.get_copied_pages() if is_spare else b""
+        self._has_copied_pages = bool(copied_pages)
         peers = [channel.peer_socket.detach() for channel in (self.channel, self._read_channel)]
         descriptors = [self.output.write_descriptor, self._status_descriptor, *peers]
         try:
-            self._pid = await self._template.fork_process(protocol.ForkExecutor(expected_code), descriptors)
+            self._pid = await self._template.fork_process(protocol.ForkExecutor(is_spare, copied_pages), descriptors)
         finally:
             for descriptor in descriptors:
                 os.close(descriptor)
