@@ -42,6 +42,7 @@ the time of the entry; [docs/internals](../docs/internals/architecture.md) descr
 - [One control protocol for both levels](control-protocol.md)
 - [Control messages that list only changes](change-only-messages.md)
 - [The fixed latency of a query](submission-latency.md)
+- [The fixed cost of a query on 16 slots](query-latency.md)
 - [Views that show what has been processed](liveness.md)
 
 ## Merging

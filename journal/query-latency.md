@@ -32,12 +32,27 @@ Each made about 70 mount calls, and all mounts of a machine take one lock. Earli
 
 ## Changes
 
-CHANGES
+Q1 in consecutive queries, which went from 164 to 124 ms. Each row removes one change from 5e667541. Cells are the median and range of six alternating
+series of 24 queries, or of three series for compiled code.
 
-A prepared namespace can be hours old, and an earlier attempt was rejected because a credential that appears later would be visible. So the spare
-resolves every path with a rule in the host's namespace (`openat2` with `RESOLVE_IN_ROOT`), before its mounts and again at its assignment.
-It also polls the host's mount table and its own: deleting a hidden directory removes its mount, and the next directory may get the same inode.
-/tmp's overlay, the read-only flags and Landlock still follow the assignment.
+| Without | ms | Verdict |
+| --- | --- | --- |
+| Nothing | 124 (117 to 130) | |
+| One `mount_setattr` call instead of a remount per mount | 127 (125 to 132) | Kept. It was slower in every series, although spares had made the other mounts in advance. |
+| Replacing spares 3 ms after a slot is free, instead of 20 ms after most are | 131 (126 to 136) | Kept |
+| Telling an idle worker at once that a job has ended | 129 (119 to 136) | Kept: four lines, and faster in four series. Its executors had exited during the next query's start. |
+| Spares that mount all paths but the code's in advance | 121 (119 to 128) | **Removed.** 5e667541 has it. |
+| Spares that copy the pages which earlier executors wrote to | 141 and 127, against 129 and 129, in another run | Kept. With 0.3 s between queries: 141 and 137, against 121 and 128. |
+| Compiled code, nothing | 139 (137 to 148) | |
+| Compiled code: indexing numba's registry in the template | 160 (158 to 165) | Kept. Each executor had visited 4,400 entries, and copied their pages. |
+
+The client now caches its search for path names by file. Packing a package of 100 files takes 11 to 14 CPU ms instead of 32 to 40. A process's first submission
+compiles 38 of them instead of 61, and takes 0.21 to 0.23 s instead of 0.29 to 0.31.
+
+**Wrong guess:** we expected most from the mounts in advance, and built them first. A prepared namespace can be hours old, so the spare had to compare the inodes of all paths
+with a rule in the host's namespace, and to exit when a mount changed: 150 lines that a credential's secrecy depended on. Between consecutive queries, spares have
+too little idle time for both those mounts and the pages. After a pause they moved 6 ms of CPU time out of the query, but that case was not timed by itself.
+The first table's second column includes them.
 
 Copying pages in advance saves no CPU time: a page costs 5.6 µs in `MADV_POPULATE_WRITE`, as in a fault. An earlier prototype was dropped for that reason.
 With 16 executors at once it gains more than the 6 ms seen then. A spare that copied pages is never sampled, since the set could then only grow.
@@ -79,4 +94,4 @@ chunk, which is now done once: 155,000 page faults instead of 310,000. Over half
 ## What stands in the way
 
 Twice the speed of uproot on Q1 is 25 ms, close to the sum of the least possible times. What remains is Python that runs once per process with cold caches,
-in steps of under 2 ms each. Two designs have missed the target: an executor per query from a template, and spares that have done all that does not depend on the code.
+in steps of under 2 ms each. Two designs have missed the target: an executor per query from a template, and spares that prepare their mounts and pages.
