@@ -3,6 +3,9 @@
 **Problem.** The benchmark pages still had figures of 0.0.3 and 0.0.4, taken on a machine at a load of 14 to 55. They were measured again on an idle machine,
 or moved here. The machines differ, so compare ratios to a peer or to the fault-free run, not seconds.
 
+`benchmarks.faults` ran at a3e04bf5, and the others within 33 source commits of it. None was repeated on the last source, whose scheduling and merging have changed.
+`retained_queries` exceeded the 170 s that we gave it, so its row is only here; with 20,000 queries it still runs. `virtual_faults` was not run.
+
 ## What the new measurement found
 
 | Subject | Then | Now | Remark |
@@ -20,6 +23,12 @@ or moved here. The machines differ, so compare ratios to a peer or to the fault-
   [admission rule](cache-admission.md) its "hit" was the read that fills the cache. It now reads three times.
 - In `agc_loop`, about the fourth query of a cluster has 2.4 s of `startup_seconds`, although its code is unchanged and compiled.
   **Wrong guess:** that its digest changes and it compiles again; the digest is equal and the CPU time is 0.18 s. It may wait for a new library template.
+
+## The manual, followed as a newcomer
+
+The three tutorials ran as written from an installed package. 39 ordinary variations gave no wrong result against uproot or coffea: file lists and modules with CRLF or a BOM,
+edits with `reuse=True` and cached steps, skims in three formats, friends, a coffea processor and compiled loops. Seven were refused with their cause, two of them by design.
+The other five were file lists: UTF-16, names separated by spaces or commas, a Python list, and lists with a BOM that `cat` had joined.
 
 ## One machine
 
