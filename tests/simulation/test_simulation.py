@@ -71,6 +71,11 @@ def test_regression_seed(seed):
     assert run_seed(seed).error is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md: a surplus copy of a derived file")
+def test_file_keeps_two_copies_after_the_loss_of_all_other_sites():
+    assert run_seed(2121740).error is None
+
+
 @pytest.mark.parametrize("seed", [55060, 2002233], ids=["active run", "suspended run"])
 def test_run_truncated_after_lease_expiry_starts_no_released_chunk(seed):
     assert run_seed(seed).error is None
