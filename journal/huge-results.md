@@ -50,6 +50,16 @@ A checksum releases the GIL once, and stops scaling at about 50 µs per segment.
 
 The leader now ends 0.5 s after the last part has arrived, instead of 2.4 to 2.9 s. The last slice is at the target. **The whole result misses it** by the 2.2 s of its download and validation, after a stream that runs at the disk's measured speed.
 
+The final code against its predecessor, alternating on one such machine, with `--chunk-seconds 6` and every view and result checked. Each run has two queries.
+
+| Seconds after the last chunk | Before, one run | After, two runs |
+| --- | --- | --- |
+| The last slice | 9.1, 8.8 | 5.7, 6.9; 5.5, 5.6 |
+| The whole result | 11.3, 10.9 | 7.8, 8.7; 7.5, 7.6 |
+| 22 MB at six sites; the median of three queries in one run | 0.69 | 0.67 |
+
+The master and the worker used 81 and 93 s of CPU time for a query with three commits, against 79 and 91 s.
+
 ## 60 queries of 20 MB: missed
 
 Each view needs one copy on another master, and the leader's two links carry 60 of them in 4.9 s. [Copies to all masters](merge-processes.md#results) had a limit of 9.6 s, and copies to a majority reach

@@ -88,5 +88,7 @@ the event loop. It now decodes 16 at once and merges them in one call. The profi
 | Turns of nine, repair after 5 s, as above | 16.0, 20.0 | |
 | Turns of nine, repair after 20 s | 15.2, 18.4 | 135 s |
 | Turns of 15, repair after 20 s | 12.9, 15.0 | 11 s |
+| **Turns of 15, repair after 5 s** | 13.0, 16.0 | 3 s |
 
-So the repair was a wrong lead, as far as one run on a contended host shows, and it keeps its 5 s: a longer delay leaves saved outputs on one master for longer. Turns are now 15 at a time. The limit remains 12.4 s.
+So the repair costs about a second at most, in one run each, and it keeps its 5 s: a longer delay leaves saved outputs on one master for longer. The number of turns mattered more. The limit remains 12.4 s plus the last view's age.
+Eight and 15 queries were not measured again.
