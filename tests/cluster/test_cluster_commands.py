@@ -54,7 +54,7 @@ def write_topology(directory, master_count):
 
 
 def test_up_status_and_down(tmp_path):
-    assert "pass --site" in run_command("cluster up", expected_status=1)
+    assert "Pass --site" in run_command("cluster up", expected_status=1)
     (tmp_path / "data" / "cern").mkdir(parents=True)
     assert "worker-cern-0" in run_command("cluster up --workers-per-site 1")
     record = read_cluster_record(tmp_path / "livehist-state")
