@@ -22,10 +22,13 @@ class SocketOwners:
     def __init__(self) -> None:
         self.site_by_session_id: Mapping[int, str] = {}
         self._owner_pids: frozenset[int] = frozenset()
+        self._lock = asyncio.Lock()
 
     async def find_site(self, source: Endpoint, target: Endpoint) -> str | None:
-        inode = _find_socket_inode(source, target)
-        return await asyncio.to_thread(self._find_owner_site, f"socket:[{inode}]") if inode else None
+        """A restarted etcd opens dozens of connections at once. With the lock, only the first needs a full scan."""
+        async with self._lock:
+            inode = _find_socket_inode(source, target)
+            return await asyncio.to_thread(self._find_owner_site, f"socket:[{inode}]") if inode else None
 
     def _find_owner_site(self, link: str) -> str | None:
         """A scan of all nodes takes seconds on a busy machine, so the owners of earlier connections come first."""
