@@ -104,3 +104,8 @@ Three alternating runs with `--seed 48` on an idle 32-core AMD EPYC VM. 0.1.0 (9
 
 In order, the sums were 4.31, 4.09 and 4.34 s against 4.15, 3.95 and 4.23 s: 2 to 4% less in each pair, with overlapping ranges. 94c0d2c took 3.42 s in an earlier series on another VM
 with other data, so only figures within one series are comparable. The target of 2.5 s is missed.
+
+## 2d816374 against 94c0d2c and 2d474a2
+
+docs/benchmarks.md has the medians. In order, the sums were 4.00, 3.64 and 3.61 s at 94c0d2c against 3.65, 3.32 and 3.76 s, and on another VM 5.27, 4.99 and 5.15 s at 2d474a2
+against 3.81, 3.52 and 3.51 s. The [shorter start](query-latency.md#the-main-job) saves about 0.13 s, which is less than the runs' spread.

@@ -291,7 +291,7 @@ counts must be equal, while other engines differ by float32 rounding, in at most
 | uproot | A process pool with memory-mapped files, a branch list and the same tuning. With open trees, each process keeps an equal share of them between queries. |
 | RDataFrame of ROOT 6.38.04 | Typed C++ compiled beforehand with `-O3 -march=native`; implicit multithreading with the faster of two task counts |
 
-## Every ADL query behind the means in docs/benchmarks.md
+## Every ADL query at aa0a60f4
 
 At aa0a60f4, with `--seed 48` and ROOT 6.40. Milliseconds in round 1 / 2 / 3; means are geometric. The vCPUs waited for the host for 29, 3 and 10 s, and round 1 also generated the files.
 Against the fastest peer, awkward code runs at 0.62x (wide) and 0.78x (narrow), and compiled analyses at 0.60x and 0.99x, which misses the target of 2x.
@@ -332,3 +332,44 @@ Narrow files, first runs:
 | livehist, compiled | 551 / 492 / 447 | 520 / 466 / 386 | 557 / 547 / 500 | 488 / 534 / 400 | 1,021 / 1,031 / 791 | 1,743 / 1,871 / 1,499 | 1,299 / 1,378 / 1,122 | 1,781 / 1,922 / 1,430 | 867 / 875 / 711 |
 | uproot, open trees | 106 / 111 / 107 | 194 / 220 / 167 | 304 / 302 / 240 | 253 / 238 / 206 | 970 / 967 / 796 | 4,869 / 5,436 / 4,553 | 2,192 / 1,894 / 1,440 | 1,954 / 1,796 / 1,511 | 650 / 649 / 537 |
 | RDataFrame | 502 / 609 / 518 | 521 / 608 / 440 | 720 / 903 / 609 | 378 / 491 / 353 | 772 / 1,010 / 739 | 1,695 / 2,209 / 1,415 | 2,190 / 2,576 / 1,832 | 1,512 / 1,577 / 1,170 | 863 / 1,051 / 759 |
+
+## Every ADL query behind the means in docs/benchmarks.md
+
+At 2d816374, after [the work on the fixed cost](query-latency.md), with `--seed 48` and ROOT 6.40. Milliseconds in round 1 / 2 / 3; means are geometric.
+The vCPUs waited for the host for 45 s in round 1, which also generated the files, and for 0.3 s in the others.
+
+Wide files, warm:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 149 / 130 / 121 | 169 / 145 / 135 | 181 / 147 / 144 | 168 / 144 / 130 | 234 / 206 / 167 | 506 / 444 / 362 | 317 / 274 / 254 | 364 / 306 / 287 | 238 / 205 / 185 |
+| livehist, compiled | 159 / 148 / 149 | 187 / 159 / 160 | 178 / 195 / 182 | 179 / 158 / 148 | 254 / 190 / 191 | 340 / 279 / 293 | 255 / 202 / 213 | 284 / 217 / 267 | 222 / 190 / 194 |
+| uproot, open trees | 54 / 45 / 45 | 69 / 62 / 41 | 72 / 82 / 73 | 64 / 68 / 69 | 258 / 207 / 209 | 862 / 619 / 701 | 470 / 367 / 388 | 580 / 405 / 418 | 179 / 153 / 147 |
+| RDataFrame | 243 / 238 / 249 | 256 / 261 / 309 | 312 / 310 / 320 | 297 / 273 / 271 | 365 / 336 / 318 | 703 / 495 / 458 | 693 / 515 / 548 | 683 / 429 / 440 | 403 / 343 / 352 |
+
+Wide files, first runs:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 308 / 279 / 260 | 165 / 139 / 153 | 168 / 186 / 155 | 172 / 144 / 127 | 235 / 212 / 182 | 499 / 461 / 368 | 322 / 289 / 241 | 371 / 313 / 291 | 260 / 235 / 209 |
+| livehist, compiled | 448 / 377 / 373 | 269 / 252 / 239 | 290 / 252 / 251 | 298 / 267 / 258 | 771 / 504 / 532 | 1,326 / 837 / 854 | 935 / 686 / 683 | 1,524 / 1,163 / 1,111 | 592 / 464 / 460 |
+| uproot, open trees | 59 / 49 / 48 | 75 / 72 / 96 | 86 / 99 / 68 | 63 / 77 / 62 | 283 / 256 / 285 | 845 / 671 / 728 | 498 / 383 / 398 | 553 / 406 / 418 | 188 / 171 / 169 |
+| RDataFrame | 635 / 635 / 650 | 280 / 296 / 301 | 325 / 317 / 372 | 310 / 295 / 299 | 429 / 396 / 367 | 524 / 492 / 472 | 787 / 626 / 553 | 688 / 490 / 485 | 465 / 424 / 422 |
+
+Narrow files, warm:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 200 / 132 / 143 | 395 / 254 / 258 | 476 / 267 / 325 | 367 / 244 / 247 | 746 / 444 / 429 | 3,733 / 2,112 / 2,129 | 1,454 / 876 / 839 | 1,058 / 866 / 813 | 702 / 446 / 455 |
+| livehist, compiled | 164 / 154 / 144 | 296 / 225 / 220 | 379 / 287 / 329 | 321 / 254 / 223 | 383 / 420 / 388 | 878 / 822 / 840 | 694 / 535 / 500 | 593 / 443 / 507 | 411 / 346 / 343 |
+| uproot, open trees | 65 / 57 / 59 | 199 / 127 / 164 | 359 / 257 / 276 | 226 / 180 / 185 | 915 / 683 / 689 | 4,174 / 3,686 / 4,228 | 1,434 / 1,330 / 1,460 | 1,660 / 1,092 / 1,823 | 559 / 433 / 499 |
+| RDataFrame | 237 / 161 / 216 | 551 / 417 / 499 | 727 / 613 / 700 | 436 / 339 / 424 | 833 / 760 / 749 | 1,512 / 1,498 / 1,517 | 2,287 / 1,727 / 1,691 | 1,962 / 1,143 / 1,178 | 834 / 649 / 720 |
+
+Narrow files, first runs:
+
+| Engine | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 | Q7 | Q8 | Mean |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| livehist, awkward | 447 / 323 / 347 | 426 / 286 / 293 | 534 / 305 / 311 | 436 / 236 / 270 | 794 / 477 / 486 | 3,543 / 2,087 / 2,071 | 1,570 / 909 / 875 | 1,344 / 861 / 845 | 846 / 518 / 531 |
+| livehist, compiled | 455 / 430 / 404 | 454 / 363 / 341 | 559 / 420 / 420 | 464 / 393 / 370 | 1,124 / 791 / 724 | 1,940 / 1,488 / 1,412 | 1,187 / 1,046 / 1,013 | 1,757 / 1,361 / 1,406 | 838 / 675 / 648 |
+| uproot, open trees | 120 / 98 / 104 | 216 / 211 / 236 | 385 / 213 / 286 | 318 / 231 / 228 | 1,050 / 797 / 867 | 5,539 / 3,805 / 3,930 | 1,715 / 1,451 / 1,676 | 1,698 / 1,216 / 1,475 | 694 / 521 / 584 |
+| RDataFrame | 487 / 452 / 546 | 516 / 427 / 493 | 781 / 634 / 697 | 404 / 356 / 419 | 1,013 / 713 / 843 | 1,656 / 1,472 / 1,509 | 1,932 / 1,867 / 1,893 | 1,609 / 1,133 / 1,154 | 895 / 747 / 827 |

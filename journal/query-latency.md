@@ -80,6 +80,7 @@ in the typical result's merge (0.6 s).
 `defaults/large_table_slows_every_chunk.py` was thought to have regressed by 10% since a0177ffa. No commit explains that: on a loaded machine, both
 versions took 3.5 to 5.1 CPU s, against a limit of 3.8 to 5.9 s that is measured anew in each run, and both failed. The table was compared twice after each
 chunk, which is now done once: 155,000 page faults instead of 310,000. Over half of the time remains in recording the table.
+**The script is still marginal:** it failed 2 of 7 runs, alternating with 3 of 7 at a3e04bf5.
 
 ## What failed
 
