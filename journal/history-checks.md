@@ -634,3 +634,86 @@ The drain's script kept its limits as a cluster test. The tests of omitted skims
 A sample of a 2 GB result near its end waits 36 s instead of 24, which no promise covers.
 
 Not run: several machines, power losses, results above 22 MB, reads over HTTP or XRootD, correction sets, and faults in the registration of many files.
+
+## The long history, 60 workers and the WAN emulator
+
+A model that wrote none of the cluster's code ran these checks. It did write the two changes to the emulator below. Others shared the machine, but mostly not these cores.
+"Seed 5" is `--long --seed 5 --site-count 3 --first-site-size 14`, and "pools" is `--seed 23 --round-count 2 --site-count 5 --master-count 5 --pools`.
+"Large" is the unchanged script for 60 workers, "friend" that script with 24 workers and a friend of 20,000 files, and "standard" the unchanged small script. The others extend the latter:
+
+| Run | Load and faults |
+| --- | --- |
+| Features | Five masters, TLS and all faults. Cached steps; queries that reuse a stopped one while it is resumed or deleted; a sparse 18 MB histogram, watched whole and in slices; a dense 22 MB result. |
+| Derived | Skims, friends and scans of files that one worker per site holds, with killed, stopped and throttled readers |
+| Rounds | 14 workers at one site merge the 18 and 22 MB results every 1.5 s |
+| Huge | A dense 136 MB result, whose parts are decoded in parallel and summed during their delivery |
+
+**No view was wrong, no coverage went down, no confirmed query or derived file was lost, and no saved chunk ran again.** Three of these runs failed P3's lag, on six or eight cores, and so did one of CI's (see below).
+The scripts count no gap during a partition or a cut link. The gaps of "large" are those of its 20 MB query; short queries also waited for unreplicated files of a killed site.
+
+| Commit | Run | Cores (busy) | Load average | Faults | Views | Maximum lag (s) | Longest gap (s) | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a3e04bf5 | Seed 5 | 6 | 12 to 126 | 246 | 14,302 | 58.7 | 121.6 | **Failed** `lag` 126 times |
+| a3e04bf5 | Large | 8 (89%) | 81 | 17 | 1,005 | 10.8 | 46.1 | **Failed** the lag twice, with 19 gaps over 5 s. It had 34 terms for four faults of the leader. |
+| a3e04bf5 | Features | 6 (53%) | 35 | 23 | 649 | 1.1 | 5.2 | One gap over 5 s |
+| 3358cb44 | Large, with logging in the emulator | 8 (94%) | Not noted | 3 | 243 | 5.7 | 18.3 | Interrupted after 122 s, once the log had shown the cause of two needless failovers |
+| 69ee67a3 | Large, with that logging and the first change | 8 (94%) | 106 | 17 | 1,300 | 10.2 | 21.8 | **Failed** the lag once, with 15 gaps and 10 terms. Simulator tests ran on the same cores for half of it. |
+| 03607dbc | Derived | 6 (63%) | 31 | 33 | 838 | 0.2 | 4.2 | Passed |
+| 03607dbc | Pools | 6 | 25 to 52 | 56 | 1,333 | 8.6 | 7.5 | Passed |
+| 03607dbc | Rounds | 6 (88%) | 51 | 20 | 315 | 0.4 | 2.7 | Passed |
+| 3347be6a | Friend | 8 (74%) | 50 | 16 | 755 | 1.4 | 7.8 | Passed. The gap is a short writing query's, while a site was down. |
+| afb0f2ea | Large | 14 (89%) | 68 | 17 | 1,616 | 2.1 | 5.0 | One gap just over 5 s, as a killed leader returned. No needless failover. |
+| afb0f2ea | Features | 7 (80%) | 61 | 23 | 666 | 0.4 | 3.5 | Passed |
+| afb0f2ea | Derived | 7 (88%) | 59 | 31 | 793 | 0.2 | 4.0 | Passed |
+| afb0f2ea | Pools | 7 | 57 to 67 | 56 | 1,381 | 7.8 | 14.4 | Passed; its rules do not limit gaps |
+| afb0f2ea | Rounds | 7 (86%) | 60 | 26 | 306 | 0.6 | 3.5 | Passed |
+| afb0f2ea | Standard | 7 | 61 | 21 | 731 | 1.1 | 6.9 | Five gaps over 5 s: behind a link of 40 Mbit/s, and when two leaders failed in turn |
+| afb0f2ea | Huge | 7 (93%) | 64 | 28 | 94 | 2.6 | 9.1 | Four gaps over 5 s, one without a fault |
+| 45d3fb97 | Seed 5 | 14 | 33 to 41 | 246 | 9,109 | 6.1 | 9.5 | Passed, with 36 drains and 741 queries, in 17 minutes |
+| 45d3fb97 | Features | 7 (88%) | 45 | 23 | 650 | 0.3 | 5.1 | One gap over 5 s, while a sub-master and then the leader hung |
+| 45d3fb97 | Derived | 7 (86%) | 46 | 33 | 800 | 0.1 | 1.4 | Passed |
+| 45d3fb97 | Pools | 7 | 31 to 45 | 56 | 1,676 | 2.7 | 7.1 | Passed |
+| 45d3fb97 | Huge | 7 (92%) | 46 | 30 | 104 | 0.6 | 8.0 | Six gaps over 5 s, one without a fault |
+
+45d3fb97 has the final source. Its run of seed 5 had both the emulator's changes and more cores, so it does not show which of them the pass needed.
+
+### Why seed 5 failed at a3e04bf5
+
+| Violations | Lag (s) | Evidence |
+| --- | --- | --- |
+| 112 | Up to 58.7 | For 92 s the cores were saturated, up to 43 queries were active, and transfers between sites ended with "no byte moved". Four leaders followed each other. |
+| 6 | Up to 28.2 | [The known stall](bugs/bug-master_fault_during_rejoin_stalls_cluster.md): one master had a full disk, and then another was killed, while the third rejoined. The cores were about two thirds busy. |
+| 8 | 10.1 to 18.5 | Each overlapped a fault of a master. In the two intervals that were examined, the cores were saturated. |
+
+On six cores, restarting a site of 14 workers took 42 to 79 s. The schedule fell behind, so the faults of masters followed each other without a pause, and the run took 28 minutes.
+The emulator probably caused the first row too, but that run had no measurement of it.
+
+### The emulator caused failovers
+
+etcd takes no routes, so the emulator looks up which node has opened each of its connections, about two per second. It read all of `/proc/net/tcp`, of 18,000 rows,
+and the descriptors of every node. The first guess, a slow disk, was wrong: the machine had no I/O pressure, and leaders also lost their leases while the cores had idle time.
+
+| Lookup | Large: median and longest (s) | Reboots of five masters: longest lookup; maximum lag (s) |
+| --- | --- | --- |
+| A scan of all sockets and nodes | 1.05, 4.6 | Not measured |
+| `sock_diag`, and earlier owners first (07c379ab) | 0.01, 0.22 in the first three minutes | 2.5 and 6.2; 4.9 and 5.6 |
+| The same, one lookup at a time (45d3fb97) | Not measured | 0.14 and 0.08; 1.4 and 2.3 |
+
+The reboots are four alternating runs of `--round-count 0 --site-count 5 --master-count 5` at a load average of 60; none had a violation.
+The first change had a flaw: a restarted etcd opens dozens of connections, and each then scanned all nodes. With it, **CI's five-master test failed** `lag` three times at f7da849a,
+by up to 18.6 s, after the reboot of all masters. The start of the 60-worker cluster had put up to 170 runnable processes on 14 of the cores at that time. The logs fit both causes and prove neither.
+
+After the first change, each of the five needless failovers of "large" followed a stall of the emulator's event loop of 1 to 2 s. etcd's election timeout is 0.5 s, and on saturated
+cores the one thread that carries all traffic between sites gets no more CPU time than any daemon. So checks of lag need cores to spare.
+
+### Review of the changed tests since a3e04bf5
+
+| Change | Verdict |
+| --- | --- |
+| A skim may fail if faults have failed all stores of a worker for `unavailable_timeout` | The old rule was wrong, but the new one was too wide. Both seeds that need it have one worker and one sub-master, so 03607dbc limits it to those. |
+| After the faults end, the injected truncation race hits only every second run | As strict: a fault that never ends says nothing about liveness. |
+| A starved worker has 17 s more to attach again | Only the new seeds have such workers. Missing ranges stay exact, but a query with an `unavailable_timeout` below about 25 s can end `incomplete` for its files. |
+
+No rule, limit, workload or seed of `tests/history` changed, and neither did P1 to P4. A reading of the changes to retries, publication, replication, takeovers and segmented sums found no way to lose or repeat an event.
+
+Not run: several machines, power losses, and reads over HTTP or XRootD.

@@ -32,4 +32,6 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |
 | On 480 workers, cheap chunks that cross sites probably delay the costly ones by seconds. A rule against that was never run on machines. | [Nine runs](fullest-site.md#combinatorics) |
 | A master with an empty disk did not rejoin during 4 s of quorum. | One fault run |
+| On saturated cores, the WAN emulator's event loop stalls for 1 to 2 s, so a `LocalCluster` with several masters changes its leader without a fault, and views can lag by over 10 s. | [Runs with 60 workers on eight cores](history-checks.md#the-emulator-caused-failovers) |
+| After a reboot of five masters, etcd did not answer for most of 27 s. The emulator's lookups, since fixed, or the machine's load probably caused it. | [One CI run](history-checks.md#the-emulator-caused-failovers) |
 | A query waits for a new template (0.5 to 2.4 s) if the user's previous query has first used another slow library. An idle worker could fork it earlier. | `benchmarks.agc_loop`: the fourth query, in five runs |
