@@ -31,6 +31,11 @@ script, and may have been fixed since. "Regression" means that it worked at 188a
 | A small result's views stood at 84% for 3 s while a sub-master wrote back 142 MB. | One query on 480 workers |
 | A trial whose result is committed after its first poll still fetches an empty view, which can cost two round trips. | [Traces of its calls](executor-start.md#the-fixed-cost-of-a-trial) |
 | On 480 workers, cheap chunks that cross sites probably delay the costly ones by seconds. A rule against that was never run on machines. | [Nine runs](fullest-site.md#combinatorics) |
+| A leader needs 0.9 cores for a skim of 16,000 files beside open traffic on 480 workers. At half speed, views were 19 s apart. It opened 58 connections per second. | [Two runs](where-the-time-goes.md#91d0504e-480-workers-the-final-source) |
+| With a slow sole holder and empty caches on contended machines, 14 of 270 queries were unfinished 40 s after the last arrival. On faster machines, none was. | The same |
+| Edits of scans and combinatorics were slower there than with a3e04bf5, which had warmer caches. The treatment of starved workers may be the cause. | [One series of the old source](where-the-time-goes.md#the-machines-or-the-source) |
+| A slow machine that holds the last replica of many files finishes them alone, while its site is idle. `--spread-replicas` was never run. | One run on 480 workers, with a tail of 1.48 |
+| While data sets were registered, a contended sub-master was late for a moment, and ten workers briefly reported to other sites. | Once, on 480 workers |
 | A master with an empty disk did not rejoin during 4 s of quorum. | One fault run |
 | On saturated cores, the WAN emulator's event loop stalls for 1 to 2 s, so a `LocalCluster` with several masters changes its leader without a fault, and views can lag by over 10 s. | [Runs with 60 workers on eight cores](history-checks.md#the-emulator-caused-failovers) |
 | After a reboot of five masters, etcd did not answer for most of 27 s. The emulator's lookups, since fixed, or the machine's load probably caused it. | [One CI run](history-checks.md#the-emulator-caused-failovers) |

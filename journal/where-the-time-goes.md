@@ -456,10 +456,70 @@ the skim's faults came about 2 s later. **Every checked view, result and skim wa
 - **Every saved chunk kept a copy.** By the disks, 721 of 64,000 chunks had two holders when a view first showed them, and the others at least three. 29 were left with one.
   The nine chunks of c03f213a cannot be decided any more. Its leader logged one part without a reachable replica, and its second copies were on the writers' neighbors, which died with them.
 - **The gap of 7.7 s is the new leader's first seconds under traffic.** It led 1.2 s after the last view, and then used a whole core for ten seconds: reports 16%, TLS handshakes 14%, planning 11%. Its commits took 0.4 s on average.
-- **Combinatorics depends on the caches more than on the two changes that were tried.** It took 13.1 and 12.1 s at first. Each of the following series began with a restart that kept the caches: e4c23ced 15.5, 9.0, 8.3, 9.5; c9815f00 12.3, 7.6, 8.6;
+- **Combinatorics depends on the caches more than on the two changes that were tried.** It took 13.1 and 12.1 s at first. Each of the following series began with a restart that kept the caches: 2da7a559 15.5, 9.0, 8.3, 9.5; 7d9f70dd 12.3, 7.6, 8.6;
   and 56c02aa4 again 12.1, 5.8, 6.9. Without that last series, the changes would have looked like gains. Reading fell from 0.55 to 0.26 s per slot as more workers cached the fullest site's heavy files.
 - **The emulated network did not delay first packets much.** 81 idle machines of one site connected to three workers of another each, in 38 to 113 ms at a round trip of 40 ms.
 - **The breakdown after a failover was wrong, which explains the odd shares of earlier sections.** If a worker's first report to the new leader had no sample, all its time since its start was counted. The skim showed 52% without chunks
   and 24 TB read, while the traffic's own samples showed 7%. The shares of every earlier row with a leader's loss overstate the waiting. 69ee67a3 fixes it.
 
-The final run also asks whether the closed groups cause the tail of all bytes. It repeats that query with `--spread-replicas`, and with 24 other workers killed, since the usual ones would share 39 files there.
+The final run was also to ask whether the closed groups cause the tail of all bytes, by repeating that query with `--spread-replicas`. It needs other workers killed, since the usual 24 would share 39 files there.
+
+## 91d0504e: 480 workers, the final source
+
+**These machines were the slowest of the last three clusters.** The bare loop ran at 268 to 828 MB/s and 514 on average, against 610 at c03f213a and 681 at 56c02aa4. Other tenants also took more of the servers' time.
+Load, faults and the 24 lost workers were those of c03f213a. Limits are counted as before. **Every checked view, result and skim was right, and no saved chunk ran again.** Every run is listed.
+
+| Query | Time | Limit; ratio | Last chunk ends: half, 90%, last | Up to the 90%: computing, kernel, disk, sending, stolen, waiting | Why the last were last | At c03f213a |
+| --- | --- | --- | --- | --- | --- | --- |
+| All bytes; 24 workers lose power at 50, the leader at 70, and a site is cut off from 90 to 110 | **318** | 130 without faults; 2.4 | 193, 234, 317 | From 71 on: 54, 11, 0, 6, 5, 23% | Slow machines in groups that had lost a member | 221; 2.0 |
+| A quarter | 66.8 | 31.6; 2.1 | 48.3, 53.9, 64.0 | 64, 16, 0, 6, 5, 9% | Slower machines, and one that took their files | 51.5; 1.87 |
+| The skim beside open traffic, with those faults at 17, 27 and 41 | **254** | 31.6 alone | 169, 185, 213 | From 28 on, with the traffic: 33, 24, 0, 12, 14, 17% | Other queries on their cores; publication took 41 s. | 273 |
+| Registration of 64 TB | 196; 90% at 66, 99% at 118 | | | | Not traced | 186 |
+| Three cached columns | 3.1, 2.2, 2.1; the first 6.4 | 0.31; 7 | 0.63, 1.18, 1.92 | 19, 11, 0, 7, 7, 56% | Contended cores. The first run waited 4 s for one slow holder. | 1.4 to 1.5; 2.1 |
+| 22 MB | 8.6, 8.5, 8.2, 7.6 | 3.0; 2.7 | 4.0, 4.5, 5.6 | 36, 18, 0, 15, 9, 22% | The site with the most data | 5.8 to 7.1 |
+| Combinatorics | 16.9, 13.0, 15.0 | 2.4; 6.2 | 5.3, 7.3, 14.7 | 30, 15, 0, 7, 9, 38% | Costly files of that site, repeated from a slow worker | 14.4, 11.6 |
+
+The phases and shares are those of each row's last run.
+
+| Open traffic | Complete; cancelled by owners | Trials: median, p95 | Scans | Burst, median | Mean | Longest gap | Computing, kernel, sending, stolen, waiting | The leader's cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Normal, empty caches | 265; 5 | 1.28, 7.1 | 5.0, 13.1 | 61 | 6.2 | 23 | 23, 16, 10, 7, 43% | 0.63 |
+| Slow sole holder, empty caches | **247**; 9, and 14 were cut off unfinished | 1.98, 6.6 | 50, 159 | Unfinished | 30 | 146 | 23, 27, 12, 8, 29% | 0.80 |
+| Slow sole holder, warm caches | 264; 6 | 1.01, 3.6 | 4.4, 26 | 54 | 6.5 | 12 | 22, 19, 10, 8, 42% | 0.64 |
+| Beside the skim and its faults | 175; 8 | **9.1, 21** | 13.6, 37 | 61 | 16.0 | 30 | 35, 27, 13, 14, 12% | 0.9 while it led |
+
+The run with warm caches was a mistake: the script deleted the wrong directory, which showed in the bytes written. The run with empty caches followed it.
+
+### The machines or the source?
+
+Most rows are slower than at c03f213a, so a3e04bf5, the source before this round of changes, then ran the single queries on the same machines. Both series followed a restart and a run of traffic with the slow holder.
+The caches were warmer for a3e04bf5, since they had not been emptied before that traffic.
+
+| Query | a3e04bf5 | 91d0504e |
+| --- | --- | --- |
+| 22 MB | 13.0, 9.6, 10.7 | 12.2, 9.9, 9.7 |
+| Three cached columns | 1.7, 1.7, 2.0 | 3.9, 2.0, 3.3 |
+| Combinatorics | 14.7, 9.2, 9.3 | 16.7, 13.1 |
+
+The cluster was returned during the third run of combinatorics. The machines explain the 22 MB. **A regression of scans and combinatorics on contended machines is not excluded:** their edits were slower in both series of the final source.
+The warmer caches may explain that, since combinatorics read for 0.7 to 0.9 s per slot with the old source and 1.6 to 1.9 s with the new, and that query varied by as much at 56c02aa4. The new treatment of starved workers is the other candidate.
+Open traffic, the skim and all bytes had no such control, and `--spread-replicas` gave way to this one and remains unmeasured.
+
+### What stands between each row and its limit
+
+- **All bytes meet the brief under faults:** 318 s of 600, and views at most 4.1 s apart. The leader's loss gave 3.9 s, with the skim stored. Of 278,317 calls, 661 were repeated.
+- **Its tail is a miss of 1.48, against a target of 1.15.** Half of the events were shown at 108 s, and 90% at 185 s. The 56 closed groups without a dead member ended at 190 s in the median, and the other 24 at 227 s. The last seven all had one.
+  In the last two, a machine with 60% of the mean speed worked 30 and 80 s longer than any partner, presumably on the files that it had shared with the dead member. Only 0.9 GB were read from other nodes.
+  A worker needs about 290 MB/s of these files, and a link between sites carries 125, so only neighbors at its own site could help, and sending costs the slow holder's core too.
+- **A quarter has that tail without a dead member,** of 10 s. Before it, workers were 91% busy, and the query's CPU time was 1.24 times the bare loop's time.
+- **The leader has no headroom beside the skim.** It needs 0.9 cores for that load, in one interpreter. At 56c02aa4, its machine lost 0.7 cores to other tenants while it used 2.2, and commits took 0.4 s. Here it lost 2.4 while it used 2.0.
+  Its event loop was then 0.26 s late on average, commits took 2.0 s, and the skim's views were up to **19 s** apart, and over 5 s apart eleven times. Sites' reports took 22% of its samples, planning 13%, and TLS handshakes 7%, at 58 new connections per second.
+  So the periodic stalls of c03f213a are gone, but a leader at half speed is as slow for users. Whether 3347be6a shortens the takeover could not be seen: that gap was 13 s.
+- **The skim's files are safe.** All 13,408,000 rows were right, in 1,001 files. Of 80,478 calls, 463 were repeated. By the disks, 68 chunks had two holders when first shown and the others at least three, and each kept at least one.
+- **Open traffic misses its targets.** The sub-master of the site with the most data lost 1.7 cores to other tenants while it used 0.8, and its event loop was 45 ms late on average. Twelve workers were called starved at times, with measured slowdowns of over 6.
+- **The slow holder stays reachable, but still delays most whole-data queries on these machines.** No query ended `incomplete`, against 38 at c03f213a, and it never left its sub-master. 21 peers were seen connected to it, against seven at 56c02aa4.
+  The other workers' kernels took 27% instead of 16%, as in the earlier collapses. Why the copies of its files did not take over as they did at 56c02aa4 was not traced.
+- **22 MB reach the client 1.7 to 2.9 s after the last chunk,** against a target of 1.5 and 1.1 to 1.4 s at c03f213a. The last round took 1.1 to 2.0 s, and the commit 0.4 to 0.7 s.
+- **Scans and combinatorics are bound by [the fullest site](fullest-site.md),** and by its slowest machines.
+
+The two clusters took 739 core-hours: 280 and 459.
