@@ -115,3 +115,14 @@ The determinism test failed now and then on different commits, and always passed
 collector, and a tree that changed during the test. A failure in a fixed clone repeated in about half of all new processes, and never within one. The messages of two such runs
 first differed in the order of a site's storage roots: `Capacity` iterated over a set of a member's roots. That order reached a message only on some commits and seeds. With an
 ordered loop, 100 seeds are equal under six hash seeds. The earlier failures were not traced, so they may have had another cause.
+
+## 100,000 seeds on the new design
+
+At afb0f2ea, seeds 0 to 99,999 all passed, at 0.61 CPU s each. So did 3,000 with starved workers and 4,000 with skims. About 53,000 seeds of all ranges on three earlier commits had found these:
+
+| Seeds | Rule | Cause | Change |
+| --- | --- | --- | --- |
+| 7104401 | Liveness | The injected race in a run's truncation depended only on the lowest released chunk, so it hit every run, also after the faults. The real executor excludes that race. | After the faults, it hits only every second run. |
+| 2103228, 2103636 | P4 | Faults failed every store of a skim's only worker for longer than `unavailable_timeout`. That fails the query as documented, but the rule knew only full disks. | The rule accepts this from the record of runs. An independent model limited it to workers with a single peer. |
+| 2113019 | Liveness | A publication waited forever after the loss of all sub-masters. | Fixed |
+| 2102002, 2111341, 2121740 | Leaks | A third copy stayed at the only remaining site. | The first two are fixed. The last is a known issue. |

@@ -503,6 +503,8 @@ The caches were warmer for a3e04bf5, since they had not been emptied before that
 
 The cluster was returned during the third run of combinatorics. The machines explain the 22 MB. **A regression of scans and combinatorics on contended machines is not excluded:** their edits were slower in both series of the final source.
 The warmer caches may explain that, since combinatorics read for 0.7 to 0.9 s per slot with the old source and 1.6 to 1.9 s with the new, and that query varied by as much at 56c02aa4. The new treatment of starved workers is the other candidate.
+On one quiet machine with twelve workers and 400 files, in three alternating runs, edits of the scan took 0.43 s (0.39 to 0.52) at a3e04bf5 and 0.43 s (0.35 to 0.49) at ea76bfc7.
+Those of combinatorics took 4.6 s (4.1 to 5.8) and 5.1 s (4.2 to 5.6). That shows no general regression, but no worker was starved there.
 Open traffic, the skim and all bytes had no such control, and `--spread-replicas` gave way to this one and remains unmeasured.
 
 ### What stands between each row and its limit
